@@ -74,7 +74,7 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 			return "", fmt.Errorf("node %q no longer lists %s, which may have been removed before it was drained",
 				status.ReportedBy, operations.DescribeTarget(target))
 		}
-		var replicaCount uint32
+		var replicaCount, unregisteredCount uint32
 		for _, node := range status.Nodes {
 			switch {
 			case !isTarget(node):
@@ -85,6 +85,7 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 					"or the drain is suspended until the cluster has another failure domain", node.Name)
 			default:
 				replicaCount += node.Replicas
+				unregisteredCount += node.UnregisteredReplicas
 			}
 		}
 		if replicaCount == 0 {
@@ -95,7 +96,11 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 			lowestCount = replicaCount
 			return line, nil
 		}
-		if obstacle := findDrainObstacle(command, client); obstacle != "" {
+		obstacle := "other documents are registered with their IDs: each node's log names them"
+		if replicaCount > unregisteredCount {
+			obstacle = findDrainObstacle(command, client)
+		}
+		if obstacle != "" {
 			return line, fmt.Errorf("%s stays draining, but its last %d replicas do not move, and %s",
 				operations.DescribeTarget(target), replicaCount, obstacle)
 		}

@@ -52,6 +52,8 @@ func TestWaitEndsOnlyWithProofOrANamedCause(t *testing.T) {
 		drainBesideOutage = append(drainBesideOutage, newDrainStatus(100-index, 1, 3))
 	}
 	slowDrain = append(slowDrain, newDrainStatus(0, 0, 3))
+	unregistered := newDrainStatus(2, 0, 3)
+	unregistered.Nodes[0].UnregisteredReplicas = 2
 	for name, test := range map[string]struct {
 		wait          func(*cobra.Command, admin.Client) error
 		statuses      []*wire.ClusterStatus
@@ -64,6 +66,7 @@ func TestWaitEndsOnlyWithProofOrANamedCause(t *testing.T) {
 		"drain of an absent node": {waitForDrain, []*wire.ClusterStatus{otherNode}, "no longer lists"},
 		"drain without a quorum":  {waitForDrain, []*wire.ClusterStatus{newDrainStatus(5, 1, 3)}, "have no quorum"},
 		"drain without a domain":  {waitForDrain, []*wire.ClusterStatus{newDrainStatus(5, 0, 2)}, "2 failure domains"},
+		"unregistered replicas":   {waitForDrain, []*wire.ClusterStatus{unregistered}, "are registered with their IDs"},
 		"slow drain":              {waitForDrain, slowDrain, ""},
 		"drain beside an outage":  {waitForDrain, drainBesideOutage, ""},
 	} {

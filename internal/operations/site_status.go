@@ -114,8 +114,8 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	status.Splits = uint32(census.Splits)
 	status.UnderReplicatedSplits = uint32(census.UnderReplicatedSplits)
 	status.UnavailableSplits = uint32(census.UnavailableSplits)
-	// A dormant replica may be a voter of a registered document, so a removal must wait for it too.
-	status.Replicas = uint32(replicas.StoredReplicas + dormantCount)
+	// A dormant replica may be a voter of a registered document, and an unregistered one may become one, so a removal must wait for them too.
+	status.Replicas = uint32(replicas.StoredReplicas + dormantCount + replicas.UnregisteredReplicas)
 	status.RecoveringReplicas = uint32(replicas.RecoveringReplicas)
 	status.DamagedRanges, status.QuarantinedReplicas = uint32(replicas.DamagedRanges), uint32(replicas.QuarantinedReplicas)
 	status.UnregisteredReplicas = uint32(replicas.UnregisteredReplicas)

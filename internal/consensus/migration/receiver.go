@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	// importLifetime is how long an interrupted import waits for the next transfer of its group.
 	importLifetime = time.Minute
 )
+
+var errDraining = errors.New("the node is draining")
 
 // receiver stores the chunks of one group. A new transfer of the group takes it over from the last one.
 type receiver struct {
@@ -56,7 +59,7 @@ func newKeepalive(transferID uint64, relayed *wire.Relay) *wire.Message {
 
 func newChunkAck(ack *wire.ChunkAck, refusal error) *wire.Message {
 	if refusal != nil {
-		ack = &wire.ChunkAck{Refusal: refusal.Error()}
+		ack = &wire.ChunkAck{Refusal: refusal.Error(), IsDraining: errors.Is(refusal, errDraining)}
 	}
 	return &wire.Message{Body: &wire.Message_ChunkAck{ChunkAck: ack}}
 }
@@ -87,6 +90,13 @@ func (m *Migrator) receiveChunk(owner *link.Peer, key string, chunk *wire.Chunk,
 }
 
 func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) (*wire.ChunkAck, error) {
+	// A drain counts neither reservations nor imports, so it may already have reported this node as drained.
+	if m.handler.IsDraining() && m.engine.FindState(key) == nil {
+		if unfinished := m.inboundByKey[key]; unfinished != nil {
+			m.discardImport(unfinished)
+		}
+		return nil, errDraining
+	}
 	transfer := m.inbound[chunk.TransferId]
 	if transfer == nil && chunk.Number == 0 {
 		if chunk.Header == nil && m.inboundByKey[key] == nil && len(m.inbound) >= maxInboundCount {

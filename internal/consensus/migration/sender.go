@@ -223,6 +223,9 @@ func (s *sender) handleAck(reply *wire.Message, err error) {
 		s.migrator.env.Clock.AfterFunc(retransmitDelay, s.queueChunk)
 	case ack.GetIsOmissionRefused() && s.ackedCount == 0:
 		s.restartWithoutOmission()
+	case ack.GetIsDraining():
+		s.stopTransfer()
+		s.replica.HandleDrainRefusal(s.replicaID)
 	case ack == nil || ack.Refusal != "" || s.removeAcknowledged(ack.ChunkCount):
 		s.stopTransfer()
 	default:

@@ -50,7 +50,7 @@ func (m *Migrator) promoteLearners(replica *replication.Replica, own *move) {
 			continue
 		}
 		status := replica.MemberStatus(member.ReplicaId)
-		if status.IsLost || !status.Peer.IsAvailable() || isNodeOccupied(replica, member) || own.isObsolete() {
+		if status.IsDraining || status.IsLost || !status.Peer.IsAvailable() || isNodeOccupied(replica, member) || own.isObsolete() {
 			replica.ProposeConfiguration(removeNonVoters, nil)
 			return
 		}

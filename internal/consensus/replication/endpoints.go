@@ -16,7 +16,7 @@ type endpoint struct {
 	peer      *link.Peer
 	role      wire.Role
 	isVoter   bool
-	// isDraining is set if the member has asked the leader for its replacement.
+	// isDraining is set if the member has asked the leader for its replacement, or has refused a transfer during a drain.
 	isDraining bool
 	// hasAckedInTime is set if the member took part in the last commit and that was not late.
 	hasAckedInTime bool
@@ -161,6 +161,15 @@ func (r *Replica) MemberStatus(replicaID uint64) MemberStatus {
 		status.IsCurrent = progress.Phase() == raft.PhasePipelining && progress.NextIndex() > r.log.Last().Index
 	}
 	return status
+}
+
+// HandleDrainRefusal records that the member replicaID has refused its state because its node is draining.
+// Only the first refusal reports a change, because each change restarts the transfer.
+func (r *Replica) HandleDrainRefusal(replicaID uint64) {
+	if member := r.endpoints.findByID(replicaID); member != nil && !member.isDraining && r.leadership != nil {
+		member.isDraining = true
+		r.leadership.markChanged()
+	}
 }
 
 // findProgress returns nil unless the replica leads and replicaID is a member.

@@ -729,8 +729,10 @@ type ChunkAck struct {
 	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The refusal is for lack of memory for Relay.max_retained_bytes.
 	IsOmissionRefused bool `protobuf:"varint,4,opt,name=is_omission_refused,json=isOmissionRefused,proto3" json:"is_omission_refused,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The receiver refuses a new replica because it is draining. A relay does not pass on this flag of a follower.
+	IsDraining    bool `protobuf:"varint,5,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChunkAck) Reset() {
@@ -787,6 +789,13 @@ func (x *ChunkAck) GetLastIndex() uint64 {
 func (x *ChunkAck) GetIsOmissionRefused() bool {
 	if x != nil {
 		return x.IsOmissionRefused
+	}
+	return false
+}
+
+func (x *ChunkAck) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
 	}
 	return false
 }
@@ -860,14 +869,16 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\rskipped_index\x18\x10 \x01(\x04R\fskippedIndex\x12+\n" +
 	"\x05relay\x18\n" +
 	" \x01(\v2\x15.bivane.wire.v1.RelayR\x05relay\x12,\n" +
-	"\x06source\x18\v \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\"\x94\x01\n" +
+	"\x06source\x18\v \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\"\xb5\x01\n" +
 	"\bChunkAck\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vchunk_count\x18\x02 \x01(\rR\n" +
 	"chunkCount\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12.\n" +
-	"\x13is_omission_refused\x18\x04 \x01(\bR\x11isOmissionRefusedB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\x13is_omission_refused\x18\x04 \x01(\bR\x11isOmissionRefused\x12\x1f\n" +
+	"\vis_draining\x18\x05 \x01(\bR\n" +
+	"isDrainingB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_migration_proto_rawDescOnce sync.Once

@@ -241,6 +241,7 @@ func (m *ChunkAck) CloneVT() *ChunkAck {
 	r.ChunkCount = m.ChunkCount
 	r.LastIndex = m.LastIndex
 	r.IsOmissionRefused = m.IsOmissionRefused
+	r.IsDraining = m.IsDraining
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -896,6 +897,16 @@ func (m *ChunkAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDraining {
+		i--
+		if m.IsDraining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsOmissionRefused {
 		i--
 		if m.IsOmissionRefused {
@@ -1191,6 +1202,9 @@ func (m *ChunkAck) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
 	}
 	if m.IsOmissionRefused {
+		n += 2
+	}
+	if m.IsDraining {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2882,6 +2896,26 @@ func (m *ChunkAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOmissionRefused = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDraining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDraining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -133,3 +133,19 @@ func TestDrainingFlagOfDiskFormat2BecomesAClusterEntry(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	c.requireDraining(node, true)
 }
+
+func TestNodeWithAnUnregisteredReplicaIsNotDrained(t *testing.T) {
+	c, older, newer := missTwoCreations(t)
+	older.mountDisks(3)
+	newer.mountDisks(3)
+	c.RunFor(time.Minute)
+	node := c.listUnregisteredHolders()[0]
+	target := &wire.Target{Site: node.Self.Site, Node: node.Self.Name}
+	require.NoError(t, c.setDraining(target, true))
+	require.True(t, c.RunUntil(time.Minute, func() bool { return getFabric(node).Statistics().Replication.StoredReplicas == 0 }))
+	require.ErrorContains(t, c.removeTarget(target, operations.RemoveDrained), "has reported 1 replicas")
+
+	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
+	c.RunFor(time.Minute)
+	require.NoError(t, c.removeTarget(target, operations.RemoveDrained))
+}
