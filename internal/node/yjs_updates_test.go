@@ -15,17 +15,21 @@ import (
 
 func TestDamagedFileYieldsNoChangedYjsUpdate(t *testing.T) {
 	n := &node{config: &config.Config{DataDirectory: t.TempDir()}, platform: Platform{FS: storage.DiskFS}}
-	expected := []*yjsocket.UnstoredUpdates{
-		{DocumentID: "a", Subject: "user", Held: [][]byte{[]byte("held")}, Claimed: yjs.StateVector{1: 3}},
-		{DocumentID: "b", HistoryID: 7, Accepted: [][]byte{[]byte("accepted")}, IsOrdered: true},
+	expected := []yjsocket.Record{
+		&yjsocket.UnstoredUpdates{DocumentID: "a", Subject: "user", Held: [][]byte{[]byte("held")}, Claimed: yjs.StateVector{1: 3}},
+		&yjsocket.UnstoredUpdates{DocumentID: "b", HistoryID: 7, Accepted: [][]byte{[]byte("accepted")}, IsOrdered: true},
 	}
 	var encoded bytes.Buffer
-	require.NoError(t, encodeYjsUpdates(&encoded, expected))
+	require.NoError(t, yjsocket.WriteRecords(&encoded, expected))
 	checkFile := func(data []byte) error {
 		require.NoError(t, os.WriteFile(n.getYjsUpdatesPath(), data, 0o600))
-		saved, err := n.readYjsUpdates()
+		saved, closeFile, err := n.openYjsUpdates()
+		defer closeFile()
 		if err == nil || saved != nil {
-			require.Equal(t, expected, saved)
+			require.Len(t, saved, 2)
+			var copied bytes.Buffer
+			require.NoError(t, yjsocket.WriteRecords(&copied, []yjsocket.Record{saved[0], saved[1]}))
+			require.Equal(t, encoded.Bytes(), copied.Bytes())
 		}
 		return err
 	}
@@ -35,7 +39,7 @@ func TestDamagedFileYieldsNoChangedYjsUpdate(t *testing.T) {
 		for bit := range 8 {
 			damaged := bytes.Clone(encoded.Bytes())
 			damaged[index] ^= 1 << bit
-			_ = checkFile(damaged) // Some bits of the gzip header have no effect.
+			require.Error(t, checkFile(damaged))
 		}
 	}
 }

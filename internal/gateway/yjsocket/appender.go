@@ -60,9 +60,10 @@ type appender struct {
 	// historyID is the first history that recordHistory has received, or 0. isHistoryChanged is set after a second one.
 	historyID        uint64
 	isHistoryChanged bool
-	// interruptedEdits were discarded by Shutdown. hasLostEdits is set if others were discarded earlier, which they must not overtake.
-	interruptedEdits [][]byte
-	hasLostEdits     bool
+	// interruptedEdits and the later unqueuedEdits were discarded by Shutdown. hasLostEdits is set if others were
+	// discarded earlier, which they must not overtake.
+	interruptedEdits, unqueuedEdits [][]byte
+	hasLostEdits                    bool
 	// signal wakes the worker. Both exist only while edits are unacknowledged.
 	signal chan struct{}
 }
@@ -118,7 +119,7 @@ func (a *appender) enqueueEdits(releasedBytes int, edits ...[]byte) {
 			a.hasDiscarded = !isAdmitted || !a.enqueueAdmitted(data)
 		}
 		if a.hasDiscarded {
-			a.recordDiscarded(data)
+			a.recordDiscarded(&a.unqueuedEdits, data)
 		}
 		remainingBytes -= len(data)
 	}
@@ -409,5 +410,5 @@ func (a *appender) discardEdits() {
 	a.hasFailed = true
 	a.mutex.Unlock()
 	edits, _ := a.takeAllEdits()
-	a.recordDiscarded(edits...)
+	a.recordDiscarded(&a.interruptedEdits, edits...)
 }

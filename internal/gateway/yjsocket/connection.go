@@ -58,8 +58,8 @@ type connection struct {
 	appender  *appender
 	sequencer *sequencer
 	isBot     bool
-	// resumed is the entry of Handler.unstored that the connection has replayed, or nil.
-	resumed *UnstoredUpdates
+	// finishBatch is nil unless the connection has replayed saved updates. finishWriting calls it under Handler.mutex.
+	finishBatch func(unstored *UnstoredUpdates, isResumable bool)
 
 	// room.mutex guards member.
 	member member

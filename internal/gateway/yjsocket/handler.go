@@ -100,8 +100,9 @@ type Handler struct {
 	idleAuthors *simplelru.LRU[authorKey, author]
 	// unreleasedRooms also has the failed rooms that others have replaced in rooms.
 	unreleasedRooms map[*room]struct{}
-	// unstored has the updates that Shutdown has interrupted, and those that ResumeUpdates is retrying.
-	unstored map[*UnstoredUpdates]struct{}
+	// unstored has the updates that Shutdown has interrupted, and replays those that ResumeUpdates is retrying.
+	unstored []*UnstoredUpdates
+	replays  []replay
 }
 
 // authorKey has the subject because a client ID belongs to one.
@@ -125,7 +126,7 @@ func New(config Config) *Handler {
 	config.Limits.RetryTimeout = cmp.Or(config.Limits.RetryTimeout, time.Minute)
 	h := &Handler{
 		config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}, refusals: newRefusals(),
-		largeInputs: make(chan struct{}, maxLargeInputs), histories: historyQueue{gate: config.Gate}, unstored: map[*UnstoredUpdates]struct{}{},
+		largeInputs: make(chan struct{}, maxLargeInputs), histories: historyQueue{gate: config.Gate},
 	}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)

@@ -37,7 +37,7 @@ func (a *appender) storeOverflow() (failure *protocol.Error) {
 	defer o.excess.Release()
 	defer func() {
 		if failure != nil {
-			a.recordDiscarded(o.edits...)
+			a.recordDiscarded(&a.interruptedEdits, o.edits...)
 		}
 	}()
 	a.renewAuthor()

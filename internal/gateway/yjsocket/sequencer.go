@@ -24,6 +24,8 @@ const heldCheckInterval = time.Second
 // is stored in one edit with it.
 type sequencer struct {
 	connection *connection
+	// retryTimeout is Limits.RetryTimeout, or the timeout of a replayer's pass.
+	retryTimeout time.Duration
 
 	mutex sync.Mutex
 	// room is that of the connection, unless retryHeld has replaced it after a failure.
@@ -43,7 +45,7 @@ type sequencer struct {
 }
 
 func newSequencer(c *connection) *sequencer {
-	return &sequencer{connection: c, room: c.room, accepted: yjs.StateVector{}, isAnswerDue: true}
+	return &sequencer{connection: c, retryTimeout: c.handler.config.Limits.RetryTimeout, room: c.room, accepted: yjs.StateVector{}, isAnswerDue: true}
 }
 
 func (s *sequencer) handleStep1(vector yjs.StateVector) {
@@ -100,7 +102,7 @@ func (s *sequencer) checkHeld() {
 }
 
 // finish follows the connection's last message. The client offers what is discarded here when it reconnects.
-// The result has the sequencer's state, and the held updates whose retries Shutdown has ended.
+// The result has the sequencer's state, and the held updates whose retries Shutdown has ended or a replayer continues.
 func (s *sequencer) finish() *UnstoredUpdates {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -108,7 +110,7 @@ func (s *sequencer) finish() *UnstoredUpdates {
 		s.retryHeld()
 	}
 	unstored := &UnstoredUpdates{Claimed: s.claimed, IsOrdered: s.isOrdered}
-	if len(s.held) > 0 && s.connection.handler.ctx.Err() != nil {
+	if len(s.held) > 0 && (s.connection.handler.ctx.Err() != nil || s.connection.finishBatch != nil) {
 		s.connection.appender.recordHistory(s.room.inbox.historyID.Load())
 		unstored.Held = s.held
 	}
@@ -116,11 +118,11 @@ func (s *sequencer) finish() *UnstoredUpdates {
 	return unstored
 }
 
-// retryHeld waits up to Limits.RetryTimeout for the content that the held updates follow. Even a current room
+// retryHeld waits up to retryTimeout for the content that the held updates follow. Even a current room
 // may lack it, because any node may still be retrying the updates of the client's previous connection.
 func (s *sequencer) retryHeld() {
 	h := s.connection.handler
-	ctx, cancel := context.WithTimeout(h.ctx, h.config.Limits.RetryTimeout)
+	ctx, cancel := context.WithTimeout(h.ctx, s.retryTimeout)
 	defer cancel()
 	excess := h.newExcessReservation()
 	defer excess.Release()

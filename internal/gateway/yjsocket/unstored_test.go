@@ -1,6 +1,7 @@
 package yjsocket_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"testing"
@@ -14,24 +15,32 @@ import (
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
 )
 
-func (f *fixture) stopGateway() []*yjsocket.UnstoredUpdates {
+func (f *fixture) stopGateway() []yjsocket.Record {
 	ctx, cancel := context.WithTimeout(f.t.Context(), settleDelay)
 	defer cancel()
 	_ = f.Shutdown(ctx) // On a slow machine it reports the timeout.
 	return f.GetYjsHandler().ListUnstoredUpdates(f.t.Context())
 }
 
+func (f *fixture) saveRecords(saved []yjsocket.Record) []yjsocket.FileRecord {
+	var file bytes.Buffer
+	require.NoError(f.t, yjsocket.WriteRecords(&file, saved))
+	records, err := yjsocket.ReadRecords(bytes.NewReader(file.Bytes()), int64(file.Len()))
+	require.NoError(f.t, err)
+	return records
+}
+
 // resumeUpdates returns when a new gateway has finished with saved.
-func (f *fixture) resumeUpdates(limits yjsocket.Limits, saved []*yjsocket.UnstoredUpdates) {
+func (f *fixture) resumeUpdates(limits yjsocket.Limits, saved []yjsocket.Record) {
 	require.Len(f.t, saved, 1)
 	restarted, done := f.startGateway(gateway.Config{YjsLimits: limits}), make(chan struct{})
-	restarted.GetYjsHandler().ResumeUpdates(saved, func() { close(done) })
+	restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() { close(done) })
 	<-done
 	require.Empty(f.t, restarted.stopGateway())
 }
 
 // stopDuringAppends stops the gateway while each append fails, the first one with firstCode.
-func (f *fixture) stopDuringAppends(firstCode wire.ErrorCode, isExecuted bool, updates ...[]byte) []*yjsocket.UnstoredUpdates {
+func (f *fixture) stopDuringAppends(firstCode wire.ErrorCode, isExecuted bool, updates ...[]byte) []yjsocket.Record {
 	code := firstCode
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		if len(request.GetAppend().GetEdits()) == 0 {
@@ -74,8 +83,8 @@ func TestSavedUpdateIsNotStoredInAnotherHistory(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
 	f.postEdits(storedEdit)
 	saved := f.stopDuringAppends(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, false, offlineEdit)
-	require.Equal(t, f.service.ReadAll(documentID).HistoryId, saved[0].HistoryID)
-	saved[0].HistoryID++
+	require.Equal(t, f.service.ReadAll(documentID).HistoryId, saved[0].(*yjsocket.UnstoredUpdates).HistoryID)
+	saved[0].(*yjsocket.UnstoredUpdates).HistoryID++
 	f.resumeUpdates(yjsocket.Limits{RetryTimeout: 2 * time.Second}, saved)
 	f.requireStored(storedEdit)
 }
@@ -89,7 +98,7 @@ func TestHeldChangeWaitsForTheOfflineEditsAcrossRestarts(t *testing.T) {
 			saved := f.stopGateway()
 			for _, health := range []*wire.Error{nil, wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "injected")} {
 				restarted := f.startGateway(gateway.Config{CheckHealth: func() *wire.Error { return health }})
-				restarted.GetYjsHandler().ResumeUpdates(saved, func() {})
+				restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() {})
 				time.Sleep(settleDelay)
 				saved = restarted.stopGateway()
 			}

@@ -1,0 +1,214 @@
+package yjsocket
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+const (
+	// The updates that are being replayed take 1/replayShare of the memory budget, up to maxReplayBytes.
+	replayShare    = 16
+	maxReplayBytes = 32 << 20
+	// replayConnectionBytes is charged for each connection, which bounds the number of open rooms.
+	replayConnectionBytes = 64 << 10
+	// replayTimeoutFactor is the ratio between successive timeouts of a pass. The third one is Limits.RetryTimeout.
+	replayTimeoutFactor = 4
+)
+
+// replayer stores the updates that an earlier process has saved. Those that exceed limitBytes stay in their file.
+type replayer struct {
+	handler    *Handler
+	limitBytes int64
+	// hasProgressed is set when the current pass stores an update.
+	hasProgressed atomic.Bool
+}
+
+// replay is the state of one record. It belongs to one goroutine at a time, which changes record under Handler.mutex.
+type replay struct {
+	record FileRecord
+	// historyID is the history of the earlier batches, or 0.
+	historyID uint64
+	// storedHeldCount is the number of updates of the current batch that are known to be stored.
+	storedHeldCount int
+	// wasOverloaded is set if the room has failed with overloaded during the last pass.
+	wasOverloaded bool
+}
+
+func (r *replay) getRemainingBytes() int64 {
+	return r.record.accepted.sizeBytes + r.record.held.sizeBytes
+}
+
+func (r *replay) isFinished() bool { return r.getRemainingBytes() == 0 }
+
+// ResumeUpdates continues the retries of an earlier process, and calls done if they end before Shutdown does. It does not block.
+func (h *Handler) ResumeUpdates(records []FileRecord, done func()) {
+	replays := make([]replay, len(records))
+	for index, record := range records {
+		replays[index].record = record
+	}
+	h.setReplays(replays)
+	p := &replayer{handler: h, limitBytes: int64(min(h.config.Gate.GetCapacityBytes()/replayShare, maxReplayBytes))}
+	go func() {
+		// A held update may depend on any other record, so the records are discarded only after a pass
+		// with the whole Limits.RetryTimeout has stored nothing. The shorter passes keep the records
+		// that must wait from delaying the others for that long.
+		for divisor := time.Duration(replayTimeoutFactor * replayTimeoutFactor); divisor > 0; {
+			if !p.runPass(replays, h.config.Limits.RetryTimeout/divisor) {
+				divisor /= replayTimeoutFactor
+			}
+		}
+		if h.ctx.Err() == nil {
+			// A document that does not fit into the memory budget may fit at the next start.
+			h.setReplays(slices.DeleteFunc(slices.Clone(replays), func(r replay) bool { return !r.wasOverloaded }))
+			done()
+		}
+	}()
+}
+
+func (h *Handler) setReplays(replays []replay) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.replays = replays
+}
+
+// runPass lets each unfinished record wait up to timeout for its document, and for the dependencies of a batch.
+func (p *replayer) runPass(replays []replay, timeout time.Duration) (hasProgressed bool) {
+	var workers sync.WaitGroup
+	memory := semaphore.NewWeighted(p.limitBytes)
+	for index := range replays {
+		r := &replays[index]
+		sizeBytes := min(r.record.memoryBytes+r.record.header.sizeBytes+replayConnectionBytes, p.limitBytes)
+		if !r.isFinished() && memory.Acquire(p.handler.ctx, sizeBytes) == nil {
+			workers.Go(func() {
+				defer memory.Release(sizeBytes)
+				if err := p.resumeConnection(r, timeout); err != nil {
+					p.handler.config.Logger.Warn("a saved y-websocket update is unreadable", "error", err)
+				}
+			})
+		}
+	}
+	workers.Wait()
+	return p.hasProgressed.Swap(false)
+}
+
+// resumeConnection reconnects as the client would. timeout counts only while the node admits clients.
+func (p *replayer) resumeConnection(r *replay, timeout time.Duration) error {
+	h := p.handler
+	header, err := r.record.readHeader()
+	if err != nil {
+		return err
+	}
+	r.wasOverloaded = false
+	for remaining := timeout; remaining > 0 && h.ctx.Err() == nil; {
+		if h.config.CheckHealth() == nil && h.config.Gate.AdmitRequest(admission.Read, 0) == nil {
+			startedAt := time.Now()
+			err := p.attemptBatches(r, &header, remaining)
+			if remaining -= time.Since(startedAt); err != nil || r.isFinished() || remaining <= 0 {
+				return err
+			}
+			remaining -= heldCheckInterval
+		}
+		select {
+		case <-time.After(heldCheckInterval):
+		case <-h.ctx.Done():
+		}
+	}
+	return nil
+}
+
+// attemptBatches ends at the first batch that is not stored. The document is neither loaded again nor compacted between batches.
+func (p *replayer) attemptBatches(r *replay, header *UnstoredUpdates, timeout time.Duration) error {
+	h := p.handler
+	defer h.releaseRoom(h.acquireRoom(header.DocumentID))
+	h.compactor.addWriter(header.DocumentID)
+	defer h.compactor.removeWriter(header.DocumentID)
+	for {
+		previousBytes := r.getRemainingBytes()
+		err := p.attemptBatch(r, header, timeout)
+		if err != nil || r.isFinished() || r.getRemainingBytes() == previousBytes || h.ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// attemptBatch waits for a current room, so that an update whose ack was lost is not stored again. No
+// update is in memory until then, so none can keep the node from admitting the room.
+func (p *replayer) attemptBatch(r *replay, header *UnstoredUpdates, timeout time.Duration) error {
+	h := p.handler
+	header.HistoryID = cmp.Or(header.HistoryID, r.historyID)
+	c := h.newConnection(header.DocumentID)
+	c.socket = h.config.Hub.NewDetachedConn()
+	c.joinRoom(service.OpenOptions{
+		DocumentID: header.DocumentID, Subject: header.Subject, HistoryID: header.HistoryID,
+		Editor: true, IsBot: header.IsBot, KeepsDeleted: header.KeepsDeleted,
+	})
+	c.sequencer.retryTimeout = timeout
+	defer func() {
+		r.wasOverloaded = r.wasOverloaded || c.room.failure.Load().GetCode() == protocol.CodeOverloaded
+	}()
+	defer c.closeDocument()
+	defer c.closeWithError(nil)
+	select {
+	case <-c.member.becameCurrent:
+		c.closeWithError(nil) // The updates of an open connection would wait for admission without a timeout.
+		return p.replayBatch(r, c, header)
+	case <-c.socket.Context().Done():
+	case <-time.After(timeout):
+	case <-h.ctx.Done():
+	}
+	if c.isRefused.Load() {
+		h.mutex.Lock()
+		r.record = FileRecord{}
+		h.mutex.Unlock()
+	}
+	return nil
+}
+
+// replayBatch gives the sequencer of c the saved state and the next updates. They leave r.record only once all are stored.
+func (p *replayer) replayBatch(r *replay, c *connection, header *UnstoredUpdates) error {
+	c.appender.recordHistory(header.HistoryID)
+	if header.IsOrdered {
+		c.sequencer.handleStep2(yjs.ParseValidUpdate(emptyUpdate))
+	} else if header.Claimed != nil {
+		c.sequencer.handleStep1(header.Claimed)
+	}
+	// The sequencer accepts a sync step 2 without checking its dependencies again.
+	updates, messageType := &r.record.accepted, yjs.MessageSyncStep2
+	if updates.sizeBytes == 0 {
+		updates, messageType = &r.record.held, yjs.MessageUpdate
+	}
+	updateCount := 0
+	rest, err := updates.readBatch(p.limitBytes, func(data []byte) error {
+		updateCount++
+		// After a retryable failure, the update is held without a reservation.
+		if failure := c.handleUpdate(messageType, data); failure != nil && !failure.Retryable {
+			return failure
+		}
+		return nil
+	})
+	c.finishBatch = func(unstored *UnstoredUpdates, isResumable bool) {
+		r.historyID = unstored.HistoryID
+		switch storedCount := updateCount - len(unstored.Held); {
+		case !isResumable:
+			r.record = FileRecord{}
+		case err != nil || len(unstored.Accepted) > 0:
+		case storedCount == updateCount:
+			*updates, r.storedHeldCount = rest, 0
+			p.hasProgressed.Store(true)
+		case storedCount > r.storedHeldCount:
+			r.storedHeldCount = storedCount
+			p.hasProgressed.Store(true)
+		}
+	}
+	return err
+}
