@@ -50,6 +50,8 @@ func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
 	// A group that cannot grow to its target must still be repaired.
 	if len(voters) < voterCount && (presentCount <= location.MinVoterCount || r.canShrink(replica, voters)) {
 		voterCount = location.MinVoterCount
+	} else if len(voters) < voterCount && len(voters) > len(kept) && r.keepsFaultTolerance(replica, len(voters)) {
+		voterCount = len(voters)
 	}
 	if len(voters) < voterCount || len(kept) == presentCount && voterCount == presentCount {
 		r.reviewTimer.RunWithin(timeouts.OpenRepair)
@@ -99,7 +101,20 @@ func (r *Repairer) countRequiredVoters(key string, configuration *wire.Configura
 	return r.target.count
 }
 
-// canShrink reports whether the group may continue with fewer voters. Only a home shard does, and only
+// keepsFaultTolerance reports whether voterCount voters give a document at least its present quorum size and
+// number of replicas. A replica that is only down counts, because it may return.
+func (r *Repairer) keepsFaultTolerance(replica *replication.Replica, voterCount int) bool {
+	survivorCount := 0
+	for _, member := range location.RankMembers(replica.Record()) {
+		if !replica.MemberStatus(member.ReplicaId).IsLost && !r.Membership.IsLost(member.Node) {
+			survivorCount++
+		}
+	}
+	keepsQuorumSize := voterCount/2 >= location.CountVoters(replica.Configuration())/2
+	return !location.IsShardKey(replica.Key()) && keepsQuorumSize && voterCount >= survivorCount
+}
+
+// canShrink reports whether the group may continue with a smaller quorum. Only a home shard does, and only
 // when an operator leaves too few failure domains, not while a remaining one is full.
 func (r *Repairer) canShrink(replica *replication.Replica, voters []*wire.Node) bool {
 	for _, site := range r.Overlay.KnownSites() {
