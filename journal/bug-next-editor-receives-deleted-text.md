@@ -36,4 +36,5 @@ reads again after the erasure, or after 3 s.
 ## Tests
 
 `TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes` fails without the fix. `TestEditorOpensWhileDeletedTextCannotBeErased` and
-`TestEditorOpensADocumentWithoutDeletionsWithoutAnotherRequest` bound the cost. `TestEditorGetsNoDeletedTextDuringASlowErasure` is expected to fail.
+`TestEditorOpensADocumentWithoutDeletionsWithoutAnotherRequest` bound the cost. `TestEditorGetsNoDeletedTextDuringASlowErasure`,
+`TestEditorGetsNoLosingMapValue` and `TestEditorGetsNoDeletedTextBeforeTheOwnerNoticesACrash` are expected to fail. The last depends on timing.

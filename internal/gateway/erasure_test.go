@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -71,6 +72,28 @@ func TestEditorGetsNoDeletedTextDuringASlowErasure(t *testing.T) {
 	var symptom error
 	if strings.Contains(openEditorDuringErasure(t).String(), "secret") {
 		symptom = errors.New("the editor's first page has the deleted text")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestEditorGetsNoLosingMapValue(t *testing.T) {
+	encodeMapWrite := func(clientID int, value string) []byte {
+		const anyContentWithKey, stringTag = byte(0x28), byte(119)
+		return yjstest.Encode(1, 1, clientID, 0, anyContentWithKey, 1, "map", "key", 1, stringTag, value, 0)
+	}
+	readFirstPage := func(isEditor bool) string {
+		f := startGateway(t, gateway.Config{})
+		f.storeYjsEdits(encodeMapWrite(1, "secret"), encodeMapWrite(2, "public"))
+		socket := f.dialSocket()
+		socket.sendMessages(fmt.Sprintf(`id: 1 open {document_id: "notes" client_id: "reader" editor: %t}`, isEditor))
+		page := readUntil(socket, (*protocol.ServerMessage).GetPage).String()
+		require.Contains(t, page, "public")
+		return page
+	}
+	require.NotContains(t, readFirstPage(false), "secret")
+	var symptom error
+	if strings.Contains(readFirstPage(true), "secret") {
+		symptom = errors.New("the editor's first page has the losing map value")
 	}
 	knownbug.ExpectFailure(t, symptom)
 }

@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes(t *testing.T) {
@@ -24,15 +26,8 @@ func TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes(t *testing.T) {
 	}
 	for documentID, byteCount := range paddingBytes {
 		requireReply(t, writerNode, "POST /v1/docs/"+documentID+"/edits", string(yjstest.EncodeInsertion(3, 0, "template")), 200, `{}`)
-		writer, _, err := websocket.Dial(newContext(t), writerNode.ClientURL+"/yjs/"+documentID, nil)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = writer.CloseNow() })
-		for _, update := range [][]byte{
-			yjstest.EncodeInsertion(1, 0, "public secret"), yjstest.EncodeInsertion(2, 0, strings.Repeat("x", byteCount)), yjstest.EncodeDeletion(1, 6, 7),
-		} {
-			message := slices.Concat(yjs.EncodeMessageHeader(yjs.MessageUpdate, len(update)), update)
-			require.NoError(t, writer.Write(newContext(t), websocket.MessageBinary, message))
-		}
+		sendUpdatesAsWriter(t, writerNode.ClientURL+"/yjs/"+documentID,
+			yjstest.EncodeInsertion(1, 0, "public secret"), yjstest.EncodeInsertion(2, 0, strings.Repeat("x", byteCount)), yjstest.EncodeDeletion(1, 6, 7))
 		require.Eventually(t, func() bool {
 			page, _ := reader.Read(newContext(t), documentID, client.ReadOptions{})
 			return page.GetSeq() == 4 && page.Snapshot == nil
@@ -61,5 +56,38 @@ func TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes(t *testing.T) {
 		require.Zero(t, len(page.Edits), documentID)
 		text := string(page.Snapshot.Data)
 		require.True(t, strings.Contains(text, "public") && !strings.Contains(text, "secret"), documentID)
+	}
+}
+
+func TestEditorGetsNoDeletedTextBeforeTheOwnerNoticesACrash(t *testing.T) {
+	nodes := startCluster(t, 3).Nodes()
+	writerNode, reader := nodes[2], newClient(t, nodes[0])
+	requireReply(t, nodes[0], "POST /v1/docs/notes/edits", string(yjstest.EncodeInsertion(3, 0, "template")), 200, `{}`)
+	sendUpdatesAsWriter(t, writerNode.ClientURL+"/yjs/notes", yjstest.EncodeInsertion(1, 0, "public secret"), yjstest.EncodeDeletion(1, 6, 7))
+	require.Eventually(t, func() bool {
+		page, _ := reader.Read(newContext(t), "notes", client.ReadOptions{})
+		return page.GetSeq() == 3
+	}, testTimeout, 10*time.Millisecond)
+
+	// Like a host that loses power, a paused process closes no connection.
+	require.NoError(t, writerNode.Pause())
+	pages := make(chan *client.Page, 3)
+	openSession(t, reader, "notes", client.SessionOptions{OnPage: func(page *client.Page) { pages <- page }})
+	var symptom error
+	if page := <-pages; strings.Contains(page.String(), "secret") {
+		symptom = errors.New("the editor's first page has the deleted text")
+	}
+	require.NoError(t, writerNode.Kill())
+	knownbug.AllowFailure(t, symptom)
+}
+
+// sendUpdatesAsWriter sends updates on a y-websocket connection to roomURL, which stays open until the test ends.
+func sendUpdatesAsWriter(t *testing.T, roomURL string, updates ...[]byte) {
+	writer, _, err := websocket.Dial(newContext(t), roomURL, nil)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = writer.CloseNow() })
+	for _, update := range updates {
+		message := slices.Concat(yjs.EncodeMessageHeader(yjs.MessageUpdate, len(update)), update)
+		require.NoError(t, writer.Write(newContext(t), websocket.MessageBinary, message))
 	}
 }

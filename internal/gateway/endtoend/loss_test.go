@@ -50,6 +50,8 @@ func TestAddedPrefixAppliesOnlyToSelectedDocuments(t *testing.T) {
 		{"GET /v1/docs/team%2Frestored%2Fteam%2F%E6%9D%B1%E4%BA%AC", "", 200, `{"seq": 3}`},
 		{"GET /v1/docs/team%2Frestored%2Fcompacted", "", 404, `{}`},
 	})
+	require.Contains(t, runCommand(t, cluster, "restore", releasedBackup, "--add-prefix=late-", "--document=deleted"), "verified 1 documents")
+	requireReply(t, cluster.Nodes()[0], "POST /v1/docs/late-deleted/edits", "a", 410, `{}`)
 }
 
 // requireMetricSums waits until each metric of expected has that sum over nodes.
