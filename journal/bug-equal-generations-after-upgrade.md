@@ -40,7 +40,7 @@ as in [the case of two revivals](bug-older-document-blocks-registration.md). Tho
 
 **Fifth fix.** The unregistered replicas are [kept and do not serve](bug-older-document-blocks-registration.md).
 That alone suspended an intact document if a later revival lost its registration and one stale replica registered first.
-A registration is therefore tentative while only replicas that are recovering or have found no quorum have sent it, and a group of the same generation with a quorum replaces it.
+A registration is therefore tentative while only replicas that are recovering or have found no quorum have sent it, and a group of the same or [a higher generation](bug-stale-replica-suspends-intact-document.md) with a quorum replaces it.
 
 **Cost of the fifth fix.** See that entry. No command registers the other group of an equal generation. If a later revival loses the registration,
 the first group with a quorum or the first tombstone gets the ID, and it may be the older one.

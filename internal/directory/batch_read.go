@@ -14,30 +14,60 @@ import (
 func (d *Directory) ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error)) {
 	finish := func(records []*wire.KeyedRecord, failure *wire.Error) {
 		for index := range min(len(items), len(records)) {
-			d.suspendUnregistered(items[index], records[index].Record)
+			// A replica that awaits the other nodes reads the shard again, and may then replace a tentative registration.
+			if !records[index].IsReregistered || !d.awaitsReregistration(items[index].Key) {
+				d.suspendUnregistered(items[index], records[index].Record)
+			}
 		}
 		done(records, failure)
 	}
+	key := items[0].Key
 	d.readBatch(items, func(records []*wire.KeyedRecord, failure *wire.Error) {
 		// An old disk may learn of the revival only with this reply.
-		if failure != nil || !d.HasRevivedHomeShard(items[0].Key) {
+		if failure != nil || len(records) != len(items) || !d.HasRevivedHomeShard(key) {
 			finish(records, failure)
 			return
 		}
-		command := &wire.ShardCommand{}
-		for _, item := range items {
-			if state := d.engine.FindState(item.Key); state != nil {
-				command.Updates = append(command.Updates, &wire.KeyedRecord{Key: item.Key, Record: state.Record, IsTentative: item.LacksQuorum})
+		command, wasIncomplete := &wire.ShardCommand{}, IsRevivalIncomplete(d.findRevival(key))
+		for index, item := range items {
+			if state := d.engine.FindState(item.Key); state != nil && !d.mayEraseLaterEdits(item.Key, state, records[index].Record) {
+				isTentative := item.LacksQuorum || d.awaitsReregistration(item.Key)
+				command.Updates = append(command.Updates, &wire.KeyedRecord{Key: item.Key, Record: state.Record, IsTentative: isTentative})
 			}
 		}
-		d.writeHomeShard(items[0].Key, command, func(_ *wire.Record, failure *wire.Error) {
+		d.writeHomeShard(key, command, func(_ *wire.Record, failure *wire.Error) {
 			if failure != nil {
 				done(nil, failure)
-			} else {
-				d.readBatch(items, finish)
+				return
 			}
+			d.readBatch(items, func(records []*wire.KeyedRecord, failure *wire.Error) {
+				if wasIncomplete && !IsRevivalIncomplete(d.findRevival(key)) {
+					// No group may serve while its registration is tentative.
+					d.ReadHomeShardBatch(items, done)
+				} else {
+					finish(records, failure)
+				}
+			})
 		})
 	})
+}
+
+// awaitsReregistration reports whether this node's replica of key is recovering while another group
+// with its ID may serve on nodes that have not registered their documents again.
+func (d *Directory) awaitsReregistration(key string) bool {
+	if !IsRevivalIncomplete(d.findRevival(key)) {
+		return false
+	}
+	state := d.engine.FindState(key)
+	return state != nil && d.engine.IsRecovering(state)
+}
+
+// mayEraseLaterEdits reports whether the recovering replica with state would supersede another live group, registered,
+// that may have served after its own. That takes two revivals, one to lose each registration.
+func (d *Directory) mayEraseLaterEdits(key string, state *wire.ReplicaState, registered *wire.Record) bool {
+	own := state.Record
+	return location.IsUnregistered(own.Configuration, registered) && own.Configuration.Generation > registered.Configuration.Generation &&
+		!isMissedRegistration(own, registered) && d.engine.IsRecovering(state) && d.MayHaveUnregisteredSuccessor(key, own)
 }
 
 // suspendUnregistered ends this node's use of the group of item, if registered, which may be nil, belongs to another group.

@@ -9,12 +9,19 @@ const (
 	// RevivalKeyPrefix and a home shard's key name the cluster entry whose version is the shard's generation.
 	// A shard that has never been revived has no entry.
 	RevivalKeyPrefix = "revival/"
+	// ReregistrationComplete is the value of a revival entry once some node has found that all have registered their documents again.
+	ReregistrationComplete = "1"
 	// generationsPerRevival exceeds the revivals and restores of any one document.
 	generationsPerRevival = 1000
 )
 
 func (d *Directory) findRevival(documentKey string) *wire.ClusterEntry {
 	return d.links.State().GetEntry(RevivalKeyPrefix + location.HomeShardKey(documentKey))
+}
+
+// IsRevivalIncomplete reports whether a node may still register its documents after revival, which may be nil.
+func IsRevivalIncomplete(revival *wire.ClusterEntry) bool {
+	return revival != nil && string(revival.Value) != ReregistrationComplete
 }
 
 // HasRevivedHomeShard reports whether key is that of a document whose home shard has ever been revived.
@@ -62,6 +69,24 @@ func CheckCreationGeneration(group *wire.KeyedRecord, revival *wire.ClusterEntry
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's home shard was revived during its creation")
+}
+
+// RegisterSuspendedGroup is ReadHomeShard for a node whose suspended replica of key has record. It first registers
+// record in place of a tombstone that precedes its group, which the shard may have received since the suspension.
+func (d *Directory) RegisterSuspendedGroup(key string, record *wire.Record, done func(*wire.Record, *wire.Error)) {
+	d.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {
+		if registered.GetConfiguration().GetDeleted() && location.IsUnregistered(record.GetConfiguration(), registered) &&
+			isMissedRegistration(record, registered) {
+			d.publishUpdate(&wire.KeyedRecord{Key: key, Record: record, IsTentative: true}, done)
+		} else {
+			done(registered, failure)
+		}
+	})
+}
+
+// ConfirmRegistration ends the tentative state of the group of record. done receives the record that is registered afterwards.
+func (d *Directory) ConfirmRegistration(key string, record *wire.Record, done func(*wire.Record, *wire.Error)) {
+	d.publishUpdate(&wire.KeyedRecord{Key: key, Record: record}, done)
 }
 
 // removeSupersededReplicas compares stored, which has one home shard, with the registered records. A replica may have

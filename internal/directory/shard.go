@@ -211,11 +211,11 @@ func (s *Shard) applyUpdate(update *wire.KeyedRecord) {
 	}
 }
 
-// replacesTentative prefers a group with a quorum to one of an equal generation that has had none since its registration.
-// Neither supersedes the other, so nothing is erased.
+// replacesTentative prefers a group with a quorum to one of an equal or lower generation that has not served since its registration.
+// The result is the same as if update had arrived first.
 func (s *Shard) replacesTentative(update *wire.KeyedRecord, registered *wire.Record) bool {
 	candidate := update.Record.Configuration
-	return !update.IsTentative && location.IsUnregistered(candidate, registered) && candidate.Generation == registered.Configuration.Generation &&
+	return !update.IsTentative && location.IsUnregistered(candidate, registered) &&
 		!candidate.Deleted && !registered.Configuration.Deleted && s.isTentative(update.Key, registered)
 }
 

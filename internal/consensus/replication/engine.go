@@ -66,6 +66,8 @@ type Handler interface {
 	HandleUnload(key string, state *wire.ReplicaState)
 	// ReadHomeShard reads the registered record of key, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
+	// RegisterSuspendedGroup is ReadHomeShard, but first registers record, which may be nil, in place of an older group's tombstone.
+	RegisterSuspendedGroup(key string, record *wire.Record, done func(*wire.Record, *wire.Error))
 }
 
 // Statistics counts a node's replicas and elections.

@@ -121,7 +121,7 @@ func (u *unregisteredReplicas) checkRegistration(key string, done func()) {
 		return
 	}
 	u.isChecking[key] = true
-	u.engine.handler.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {
+	u.engine.handler.RegisterSuspendedGroup(key, u.engine.FindUnregistered(key), func(registered *wire.Record, failure *wire.Error) {
 		delete(u.isChecking, key)
 		if registered != nil {
 			u.engine.HandleRemoval(key, registered)

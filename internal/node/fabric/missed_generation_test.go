@@ -237,10 +237,28 @@ func TestEditThatCommitsWithADeletionAfterAShardRevivalKeepsItsHistoryID(t *test
 	require.Equal(t, expected, appended.Acks[0].HistoryId)
 }
 
+// confirmRegistration keeps a newer group from replacing the registered one, as an interrupted revival of the document does.
+func (c *cluster) confirmRegistration() {
+	registered, node, isConfirmed := c.listHomeShard()[0], c.getOperatorNode(), false
+	node.Do(func() {
+		getFabric(node).Maintenance().Directory.ConfirmRegistration(registered.Key, registered.Record,
+			func(_ *wire.Record, failure *wire.Error) { isConfirmed = failure == nil })
+	})
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return isConfirmed }))
+}
+
+func TestReturnedQuorumReplacesALoneReplicaOfAnOlderDocument(t *testing.T) {
+	c, older, newer := missTwoCreations(t)
+	older.mountDisks(1)
+	newer.mountDisks(3)
+	c.requireEditsAtAllNodes("new")
+}
+
 func TestRevivalOfAnOlderDocumentDoesNotEraseItsUnregisteredSuccessor(t *testing.T) {
 	c, older, newer := missTwoCreations(t)
 	key, siteIndex := location.DocumentKey(documentID), c.GetSiteIndex(newer.nodes[0])
 	older.mountDisks(1)
+	c.confirmRegistration()
 	newer.mountDisks(3)
 	require.Contains(t, c.inspectGroup(key, true).Reason, "an older document with this ID")
 
@@ -326,9 +344,70 @@ func TestReturnedDocumentWaitsForTheNodesOfAServingOneWithItsID(t *testing.T) {
 	older.mountDisks(3)
 	require.Contains(t, c.submitAppend(areas[0], newAppend(2, "second")).Error.GetMessage(), "has not registered its documents")
 
+	c.confirmRegistration()
 	partition.Heal()
 	c.RunFor(time.Minute)
 	c.requireEditsAtAllNodes("old")
 	require.ElementsMatch(t, listNames(newerNodes), listNames(c.listUnregisteredHolders()))
 	require.Equal(t, wire.NewHistoryChange(1).Code, session.failure.GetCode())
+}
+
+// reviveShardBesideServingDocument has a second revival miss the creation of a document that stays intact. Its nodes
+// are cut off until diskCount replicas of an older document with its ID have registered theirs.
+func (c *cluster) reviveShardBesideServingDocument(diskCount int) {
+	areas := c.listAreasWithoutShard()
+	older := c.missCreation(areas[0], "old")
+	rollBack := c.prepareShardRollback()
+	c.appendEdits(areas[1], 1, "new")
+	c.RunFor(time.Minute)
+	newerNodes := c.listHolders()
+	partition := c.Block(func(from, to *world.Node) bool {
+		return slices.Contains(newerNodes, from) != slices.Contains(newerNodes, to)
+	})
+	rollBack()
+	c.RunFor(10 * time.Second)
+	c.reviveHomeShard()
+	for _, node := range older.nodes[:diskCount] {
+		node.Crash()
+	}
+	older.mountDisks(diskCount)
+	require.Zero(c.t, c.listHomeShard()[0].Record.Configuration.Generation)
+	partition.Heal()
+	c.RunFor(time.Minute)
+}
+
+func TestStaleReplicasDoNotSuspendAServingDocument(t *testing.T) {
+	for _, diskCount := range []int{1, 3} {
+		t.Run(fmt.Sprintf("diskCount=%d", diskCount), func(t *testing.T) {
+			c := startClusterForShardLoss(t)
+			c.reviveShardBesideServingDocument(diskCount)
+			require.Empty(t, listNames(c.listUnregisteredHolders()))
+			c.requireEditsAtAllNodes("new")
+			c.restartAllNodes()
+			c.requireEditsAtAllNodes("new")
+		})
+	}
+}
+
+func TestOlderTombstoneDoesNotHideASuspendedDocument(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	stale := missedDisks{cluster: c}
+	deleted := c.reviveShardWithout(func() []*world.Node {
+		c.appendEdits(areas[0], 1, "old")
+		c.RunFor(time.Minute)
+		holders := c.listHolders()
+		stale.nodes, stale.images = holders[2:], []world.Image{holders[2].Disk.CopyImage()}
+		require.Nil(t, c.submitRequest(areas[0], newDeleteRequest()).Error)
+		return holders
+	})
+	newer := c.missCreation(areas[1], "new")
+	stale.mountDisks(1)
+	newer.mountDisks(1)
+	require.Len(t, c.listUnregisteredHolders(), 1)
+	deleted.mountDisks(1)
+	require.False(t, c.listHomeShard()[0].Record.Configuration.Deleted)
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
+	c.requireEditsAtAllNodes("new")
+	c.requireDeletionIsFinal(areas[1])
 }

@@ -185,11 +185,20 @@ func (w wiring) PublishTombstone(key string, tombstone *wire.Record, done func(*
 
 // ReadHomeShard implements routing.Handler and recovery.Handler.
 func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) {
-	w.directory.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {
+	w.directory.ReadHomeShard(key, w.wrapRegistrationCallback(key, done))
+}
+
+// RegisterSuspendedGroup implements replication.Handler.
+func (w wiring) RegisterSuspendedGroup(key string, record *wire.Record, done func(*wire.Record, *wire.Error)) {
+	w.directory.RegisterSuspendedGroup(key, record, w.wrapRegistrationCallback(key, done))
+}
+
+func (w wiring) wrapRegistrationCallback(key string, done func(*wire.Record, *wire.Error)) func(*wire.Record, *wire.Error) {
+	return func(registered *wire.Record, failure *wire.Error) {
 		// The router must stop ignoring a group before the engine reinstates its replica.
 		w.router.LearnRegistration(key, nil, registered)
 		done(registered, failure)
-	})
+	}
 }
 
 // ReadHomeShardBatch implements recovery.Handler.

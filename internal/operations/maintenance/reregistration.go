@@ -22,8 +22,6 @@ import (
 // registers its documents again, and until all have, a record in that shard does not prove where a document is (I9).
 
 const (
-	// reregistrationComplete is the value of a revival entry once some node has found that all have finished.
-	reregistrationComplete = "1"
 	// reregisteredKeyPrefix and a node's name name the entry for the revivals after which it has registered its documents.
 	reregisteredKeyPrefix = "reregistered/"
 	// reregistrationDelay lets one scan of the store serve the home shards that a command revives together.
@@ -72,14 +70,10 @@ func (e *Executor) AnnounceShardRevival(shard *replication.Replica) {
 	}
 }
 
-func isIncomplete(revival *wire.ClusterEntry) bool {
-	return revival != nil && string(revival.Value) != reregistrationComplete
-}
-
 // IsListingIncomplete reports whether a node may still register documents that the revived shard lacks.
 // If so, it starts a check of the nodes, which completes the revival once all have finished.
 func (e *Executor) IsListingIncomplete(shardKey string) bool {
-	if !isIncomplete(e.Membership.GetEntry(directory.RevivalKeyPrefix + shardKey)) {
+	if !directory.IsRevivalIncomplete(e.Membership.GetEntry(directory.RevivalKeyPrefix + shardKey)) {
 		return false
 	}
 	if len(e.reregistration.waiters) == 0 {
@@ -185,7 +179,7 @@ func (e *Executor) announceReregistration() {
 // has registered its documents since the last revival of a home shard.
 func (e *Executor) awaitReregistration(done func(error)) {
 	state := &e.reregistration
-	if !slices.ContainsFunc(e.Membership.ListEntries(directory.RevivalKeyPrefix), isIncomplete) {
+	if !slices.ContainsFunc(e.Membership.ListEntries(directory.RevivalKeyPrefix), directory.IsRevivalIncomplete) {
 		done(nil)
 		return
 	}
@@ -211,7 +205,7 @@ func (e *Executor) pollReregistration(sites []*overlay.Site, deadline time.Durat
 	if err == nil {
 		var completed []*wire.ClusterEntry
 		for _, entry := range revivals {
-			completed = append(completed, &wire.ClusterEntry{Key: entry.Key, Version: entry.Version, Value: []byte(reregistrationComplete)})
+			completed = append(completed, &wire.ClusterEntry{Key: entry.Key, Version: entry.Version, Value: []byte(directory.ReregistrationComplete)})
 		}
 		e.Membership.MergeEntries(completed...)
 	}
@@ -223,7 +217,7 @@ func (e *Executor) pollReregistration(sites []*overlay.Site, deadline time.Durat
 }
 
 func (e *Executor) checkReregistration(sites []*overlay.Site, revivals []*wire.ClusterEntry) error {
-	if !slices.ContainsFunc(revivals, isIncomplete) {
+	if !slices.ContainsFunc(revivals, directory.IsRevivalIncomplete) {
 		return nil
 	}
 	digest := digestRevivals(revivals)

@@ -55,7 +55,7 @@ func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, do
 			i.answers, i.isRepeated = nil, true
 			i.queryMembers()
 		case shouldRevive && survivor != nil:
-			i.reviveSurvivor(survivor, diagnosis, done)
+			i.reviveRegisteredSurvivor(survivor, diagnosis, done)
 		default:
 			done(diagnosis)
 		}

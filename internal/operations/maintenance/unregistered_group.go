@@ -46,6 +46,25 @@ func (i *inspection) diagnoseConflict(diagnosis *wire.Diagnosis, survivor *answe
 	return diagnosis
 }
 
+// reviveRegisteredSurvivor first confirms a registration that may be tentative, because a newer group
+// could otherwise replace it during the revival, and both would serve.
+func (i *inspection) reviveRegisteredSurvivor(survivor *answer, diagnosis *wire.Diagnosis, done func(*wire.Diagnosis)) {
+	if !i.Directory.MayHaveUnregisteredSuccessor(i.key, i.newest) {
+		i.reviveSurvivor(survivor, diagnosis, done)
+		return
+	}
+	i.Directory.ConfirmRegistration(i.key, i.newest, func(registered *wire.Record, failure *wire.Error) {
+		switch {
+		case failure != nil:
+			done(newUndecided("its home shard does not answer: %s", failure.Message))
+		case registered.GetConfiguration().GetGroupId() != i.newest.Configuration.GroupId:
+			done(newUndecided("its home shard has registered another document with this ID"))
+		default:
+			i.reviveSurvivor(survivor, diagnosis, done)
+		}
+	})
+}
+
 // registerSuccessor registers i.unregistered in place of a group without replicas, and revives it if it has no quorum.
 func (i *inspection) registerSuccessor(done func(*wire.Diagnosis)) {
 	group := &wire.KeyedRecord{Key: i.key, Record: i.unregistered}
