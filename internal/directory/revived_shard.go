@@ -35,7 +35,12 @@ func (d *Directory) GetMinGeneration(key string) uint64 {
 	if !d.HasRevivedHomeShard(key) {
 		return 0
 	}
-	return d.findRevival(key).Version * generationsPerRevival
+	return computeMinGeneration(d.findRevival(key))
+}
+
+// computeMinGeneration reserves generation 1 for deletions if revival has the version 0, as one of disk format 2 does.
+func computeMinGeneration(revival *wire.ClusterEntry) uint64 {
+	return max(revival.Version*generationsPerRevival, 2)
 }
 
 // GetNextGeneration returns the generation for a revival, restore or deletion of the group without a quorum whose last record is newest.
@@ -65,7 +70,7 @@ func (d *Directory) newFirstRecord(key string, members []*wire.Member) *wire.Rec
 
 // CheckCreationGeneration refuses a group or tombstone whose creator had not learned of revival. group may be nil.
 func CheckCreationGeneration(group *wire.KeyedRecord, revival *wire.ClusterEntry) *wire.Error {
-	if group == nil || group.Record.Configuration.Generation >= revival.Version*generationsPerRevival {
+	if group == nil || group.Record.Configuration.Generation >= computeMinGeneration(revival) {
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's home shard was revived during its creation")

@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -309,4 +311,40 @@ func (c *cluster) findSiteWithRouteTo(owner *world.Node) int {
 	}
 	require.FailNow(c.t, "no site has a route to node "+owner.Self.Name)
 	return 0
+}
+
+// recreateAfterFirstReleaseRevival is recreateWithEqualGeneration for a revival by 4039bb0, which starts no generation.
+func recreateAfterFirstReleaseRevival(t *testing.T, isSecondDeleted bool) *cluster {
+	c, shardKey := startClusterForShardLoss(t), location.HomeShardKey(location.DocumentKey(documentID))
+	areas := c.listAreasWithoutShard()
+	mountOriginalDisks := c.loseRegistration(areas[0], false)
+	c.appendEdits(areas[1], 1, "new")
+	if isSecondDeleted {
+		require.Nil(t, c.submitRequest(areas[1], newDeleteRequest()).Error)
+	}
+	c.RunFor(time.Minute)
+	survivor := c.listShardHolders(shardKey)[0]
+	c.prepareShardRollback()()
+	c.reviveAsFirstRelease(survivor, shardKey)
+	c.RunFor(time.Minute)
+	mountOriginalDisks()
+	return c
+}
+
+func TestDeletionErasesKeptReplicasInAShardThatTheFirstReleaseRevived(t *testing.T) {
+	c := recreateAfterFirstReleaseRevival(t, false)
+	require.Len(t, c.listUnregisteredHolders(), 3)
+	c.requireDeletionIsFinal(c.listAreasWithoutShard()[0])
+	c.requireDeletedAtAllNodes()
+	require.Empty(t, listNames(c.listUnregisteredHolders()))
+}
+
+func TestDeletionBeforeTheUpgradeErasesKeptReplicas(t *testing.T) {
+	c := recreateAfterFirstReleaseRevival(t, true)
+	c.requireDeletedAtAllNodes()
+	var symptom error
+	if holders := c.listUnregisteredHolders(); len(holders) > 0 {
+		symptom = fmt.Errorf("nodes %v keep replicas of a deleted ID", listNames(holders))
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
