@@ -12,10 +12,10 @@ import (
 // do not order such groups, so only the home shard decides which one a node admits. A forwarding pointer that the other
 // group displaces stays stored, because it may be the last proof that a replica of its own group is deleted or removed.
 
-// isConflictingGroup reports whether pointer, which may be nil, belongs to another group of the generation of record.
+// isConflictingGroup reports whether pointer, which may be nil, belongs to another group of at least the generation of record.
+// After two revivals, an unregistered group may have the higher one.
 func isConflictingGroup(pointer, record *wire.Record) bool {
-	known := pointer.GetConfiguration()
-	return known != nil && known.Generation == record.Configuration.Generation && known.GroupId != record.Configuration.GroupId
+	return location.IsUnregistered(pointer.GetConfiguration(), record)
 }
 
 func makeDisplacedKey(key string, groupID uint64) []byte {
@@ -41,8 +41,8 @@ func (e *Engine) replaceForwardingPointer(key string, pointer, record *wire.Reco
 // resolveGroupConflict lets the next transfer of the group of refused succeed, if the replica or forwarding pointer of key
 // conflicts with that group and the home shard has registered it as live.
 func (e *Engine) resolveGroupConflict(key string, refused *wire.Record) {
-	own := e.FindState(key).GetRecord().GetConfiguration()
-	if !isConflictingGroup(e.readForwardingPointer(key), refused) && !location.IsUnregistered(own, refused) {
+	own, earlier := e.FindState(key).GetRecord().GetConfiguration(), e.readForwardingPointer(key)
+	if !isConflictingGroup(earlier, refused) && !location.IsUnregistered(own, refused) {
 		return
 	}
 	e.handler.ReadHomeShard(key, func(registered *wire.Record, _ *wire.Error) {
@@ -50,7 +50,9 @@ func (e *Engine) resolveGroupConflict(key string, refused *wire.Record) {
 			return
 		}
 		e.SuspendUnregistered(key, own.GetGroupId(), registered)
-		if pointer := e.readForwardingPointer(key); isConflictingGroup(pointer, registered) {
+		// A generation that has arrived during the read may have superseded registered.
+		if pointer := e.readForwardingPointer(key); isConflictingGroup(pointer, registered) &&
+			pointer.Configuration.Generation <= max(earlier.GetConfiguration().GetGeneration(), registered.Configuration.Generation) {
 			e.replaceForwardingPointer(key, pointer, registered)
 		}
 	})

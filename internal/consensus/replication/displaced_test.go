@@ -98,3 +98,14 @@ func TestHintOfAnEqualGenerationKeepsTheTombstone(t *testing.T) {
 	c.requireDeletionIsReported(t)
 	require.Error(t, c.installReplica(c.base.Record()))
 }
+
+func TestRegisteredGroupDisplacesATombstoneOfAHigherGeneration(t *testing.T) {
+	c := newConflictFixture(t, true)
+	c.pointer.Configuration.Generation = 1000
+	c.base.engine.HandleRemoval(c.base.key, c.pointer)
+	for _, c.registered = range []*wire.Record{c.pointer, c.other} {
+		require.Error(t, c.installReplica(c.other))
+	}
+	require.NoError(t, c.installReplica(c.other))
+	c.requireDeletionIsReported(t)
+}
