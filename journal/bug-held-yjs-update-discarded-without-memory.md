@@ -9,7 +9,8 @@ then discarded, although it should be retried for a minute (YWS-3).
 because closed connections seemed to have no limit (I10). 6312968 discarded it as soon as it noticed the close.
 
 **Fix.** If the budget has no room, an update takes back the bytes that it had reserved. One that had none is charged to the class Read regardless, so typing keeps the minimum of the class Edit.
-That is bounded: a connection reads no message after the first that does not fit, and a node whose budget is full admits no connection. An open connection could already hold that one message.
+That is bounded: a connection reads no message after the first that does not fit, and a node whose budget is full admits no connection. An open connection could already hold that one message,
+which with thousands of connections [exceeds the budget](bug-held-yjs-updates-fill-the-node.md).
 
 **Cost.** An update that takes its bytes back also skips the wait for CPU time. The others can keep a full node from admitting connections and reads for a minute instead of 5 s.
 

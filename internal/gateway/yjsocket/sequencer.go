@@ -16,6 +16,9 @@ import (
 // heldCheckInterval is the time between the checks of held updates whose sync step 2 has not arrived.
 const heldCheckInterval = time.Second
 
+// maxSmallHeldBytes is the memory of the small updates that an open connection may hold on a full node.
+const maxSmallHeldBytes = capacity.MaxSmallInputBytes + capacity.OperationBytes
+
 // sequencer keeps a writer's updates from overtaking the changes that precede them in its Y.Doc. Yjs would
 // apply their deletions and keep their insertions pending.
 //
@@ -90,7 +93,11 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 		s.isAnswerDue = true
 		c.sendMessage(yjs.MessageSyncStep1, s.room.getStateVector().Encode())
 	}
-	return s.memory.TryResize(s.memory.GetSizeBytes() + computeHeldBytes(data))
+	sizeBytes := s.memory.GetSizeBytes() + computeHeldBytes(data)
+	if sizeBytes > maxSmallHeldBytes && s.mustYieldEditMinimum(data) {
+		return capacity.ErrNoMemory
+	}
+	return s.memory.TryResize(sizeBytes)
 }
 
 func (s *sequencer) checkHeld() {
@@ -152,11 +159,19 @@ func (s *sequencer) retryHeld() {
 // reserveHeld repeats a reservation that has failed in handleUpdate. excess covers the bytes that still do not fit.
 func (s *sequencer) reserveHeld(excess *capacity.Reservation) {
 	sizeBytes := computeHeldBytes(s.held...)
-	if s.memory.TryResize(sizeBytes) == nil {
-		excess.Release()
+	if s.mustYieldEditMinimum(s.held...) {
+		s.memory.Release()
 	} else {
-		excess.Resize(sizeBytes - s.memory.GetSizeBytes())
+		_ = s.memory.TryResize(sizeBytes) // A failure keeps the previous size.
 	}
+	excess.Resize(sizeBytes - s.memory.GetSizeBytes())
+}
+
+// mustYieldEditMinimum reports whether the class Edit has only its minimum left, and updates must leave that to typing.
+// A large update keeps its reservation, because that is what refuses the next large upload.
+func (s *sequencer) mustYieldEditMinimum(updates ...[]byte) bool {
+	return s.connection.handler.config.Gate.GetFreeBytes(admission.Edit) < maxSmallHeldBytes &&
+		!slices.ContainsFunc(updates, func(data []byte) bool { return len(data) > capacity.MaxSmallInputBytes })
 }
 
 func computeHeldBytes(updates ...[]byte) int {
