@@ -30,7 +30,8 @@ func (d *Directory) ReadHomeShardBatch(items []*wire.KnownConfiguration, done fu
 		}
 		command, wasIncomplete := &wire.ShardCommand{}, IsRevivalIncomplete(d.findRevival(key))
 		for index, item := range items {
-			if state := d.engine.FindState(item.Key); state != nil && !d.mayEraseLaterEdits(item.Key, state, records[index].Record) {
+			state, registered := d.engine.FindState(item.Key), records[index].Record
+			if state != nil && !d.isSupersededRecovery(state, registered) && !d.mayEraseLaterEdits(item.Key, state, registered) {
 				isTentative := item.LacksQuorum || d.awaitsReregistration(item.Key)
 				command.Updates = append(command.Updates, &wire.KeyedRecord{Key: item.Key, Record: state.Record, IsTentative: isTentative})
 			}
@@ -60,6 +61,12 @@ func (d *Directory) awaitsReregistration(key string) bool {
 	}
 	state := d.engine.FindState(key)
 	return state != nil && d.engine.IsRecovering(state)
+}
+
+// isSupersededRecovery reports whether the replica with state is recovering, and registered is another group of a higher generation.
+func (d *Directory) isSupersededRecovery(state *wire.ReplicaState, registered *wire.Record) bool {
+	return registered.GetConfiguration().GetGeneration() > state.Record.Configuration.Generation &&
+		!isSameGroup(state.Record, registered) && d.engine.IsRecovering(state)
 }
 
 // mayEraseLaterEdits reports whether the recovering replica with state would supersede another live group, registered,

@@ -211,12 +211,15 @@ func (s *Shard) applyUpdate(update *wire.KeyedRecord) {
 	}
 }
 
-// replacesTentative prefers a group with a quorum to one of an equal or lower generation that has not served since its registration.
-// The result is the same as if update had arrived first.
+// replacesTentative prefers a group with a quorum to one that has not served since its registration. A higher generation
+// yields only if it predates two revivals, between which the other group may have served. Its replicas are then kept.
 func (s *Shard) replacesTentative(update *wire.KeyedRecord, registered *wire.Record) bool {
 	candidate := update.Record.Configuration
-	return !update.IsTentative && location.IsUnregistered(candidate, registered) &&
-		!candidate.Deleted && !registered.Configuration.Deleted && s.isTentative(update.Key, registered)
+	if update.IsTentative || registered == nil || isSameGroup(update.Record, registered) || candidate.Deleted || registered.Configuration.Deleted {
+		return false
+	}
+	mayBeOlder := !registered.Configuration.CreatedByRestore && countPrecedingRevivals(registered)+1 < s.replica.Configuration().Generation
+	return (location.IsUnregistered(candidate, registered) || mayBeOlder) && s.isTentative(update.Key, registered)
 }
 
 func (s *Shard) isTentative(key string, record *wire.Record) bool {

@@ -411,3 +411,26 @@ func TestOlderTombstoneDoesNotHideASuspendedDocument(t *testing.T) {
 	c.requireEditsAtAllNodes("new")
 	c.requireDeletionIsFinal(areas[1])
 }
+
+func TestReturnedNewerDocumentDoesNotEraseAServingOneAfterAThirdRevival(t *testing.T) {
+	c, older, newer := missTwoCreations(t)
+	siteIndex, rollBack := c.GetSiteIndex(older.nodes[0]), c.prepareShardRollback()
+	older.mountDisks(3)
+	c.appendEdits(siteIndex, 2, "second")
+	holders := c.listHolders()
+	partition := c.Block(func(from, to *world.Node) bool {
+		return slices.Contains(holders, from) != slices.Contains(holders, to)
+	})
+	rollBack()
+	c.RunFor(10 * time.Second)
+	c.reviveHomeShard()
+	for _, node := range newer.nodes {
+		node.Crash()
+	}
+	newer.mountDisks(3)
+	require.Nil(t, c.Submit(holders[0], documentID, newAppendRequest(newAppend(3, "third"))).Error)
+	partition.Heal()
+	c.RunFor(time.Minute)
+	c.requireEditsAtAllNodes("old", "second", "third")
+	require.ElementsMatch(t, listNames(newer.nodes), listNames(c.listUnregisteredHolders()))
+}
