@@ -11,8 +11,9 @@ import (
 // Two waves exceed the counts of clients and edits in docs/requests.md, after which a document keeps less of a past client.
 const (
 	oneTimeClientsPerWave = 8_400
-	fullWindowsPerWave    = 135
-	waveInterval          = 10 * time.Second
+	// A step of the trimming counts none of the edits that are in flight, which may be one window for each concurrent client.
+	fullWindowsPerWave = 135 + concurrentVisitCount/2
+	waveInterval       = 10 * time.Second
 	// pastEditCount exceeds the 4 receipts of a trimmed window.
 	pastEditCount = 8
 )
