@@ -24,6 +24,8 @@ reads again after the erasure, or after 3 s.
 - An editor gets the deleted text if the erasure fails or takes over 3 s, because its open must not depend on a compaction.
 - With an editor connected, content that no edit deletes does not start an erasure: a losing map value, or an insertion into a deleted type. Only a merge of the
   whole document finds it, which would delay most opens.
+- An editor, or a reader beside one, that continues after a seq starts no erasure. A second model tester showed that it otherwise downloaded the whole document after
+  each change of owner, which took 17 s for 2 MB. `TestResumedEditorGetsOnlyTheEditsThatItMissed` requires the short download, and expects the leak.
 - An editor that connects before the owner has noticed the crash counts as concurrent with the last writer. The text stays until that editor leaves.
 
 ## Cost

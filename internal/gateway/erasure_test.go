@@ -98,6 +98,20 @@ func TestEditorGetsNoLosingMapValue(t *testing.T) {
 	knownbug.ExpectFailure(t, symptom)
 }
 
+func TestResumedEditorGetsOnlyTheEditsThatItMissed(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a "), yjstest.EncodeInsertion(1, 2, "secret"), yjstest.EncodeDeletion(1, 2, 6))
+	editor := f.dialSocket()
+	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1}`)
+	page := readUntil(editor, (*protocol.ServerMessage).GetPage)
+	require.Len(t, page.Edits, 2)
+	var symptom error
+	if strings.Contains(page.String(), "secret") {
+		symptom = errors.New("the missed edits have the deleted text")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
 func TestEditorOpensADocumentWithoutDeletionsWithoutAnotherRequest(t *testing.T) {
 	f, requestCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
 	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a"), yjstest.EncodeInsertion(1, 1, "b"))

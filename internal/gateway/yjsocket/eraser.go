@@ -147,7 +147,9 @@ func (e *eraser) needsErasure(documentID, editorID string, page *wire.Page) bool
 	}
 	// An editor's own page has HasNoEditor if its read was forwarded, because such a read does not subscribe.
 	if !page.HasNoEditor || editorID != "" {
-		return mayDeleteUpTo(page, version.seq, editorID)
+		// After a change of owner, a compaction would make each reconnecting client download the whole document.
+		isResumed := page.Snapshot == nil && len(page.Edits) > 0 && page.Edits[0].Seq > 1
+		return !isResumed && mayDeleteUpTo(page, version.seq, editorID)
 	}
 	lastSeq, editBytes := page.Snapshot.GetSeq(), 0
 	for _, edit := range page.Edits {
