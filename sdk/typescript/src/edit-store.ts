@@ -70,7 +70,7 @@ export interface QueueMetadata {
    * then have applied other edits with the same client_seqs.
    */
   ownsClientSeqs?: boolean;
-  /** The library has generated the client ID, so whoever owns it in the document is the author. */
+  /** The library has generated the client ID before it knew the subject. */
   isClientIdGenerated?: boolean;
   /** The history that the session saw, if it was ever opened. */
   historyId?: number;

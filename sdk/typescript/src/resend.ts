@@ -112,7 +112,7 @@ async function sendRun(
   {
     context,
     documentId,
-    metadata: { subject, yjs, knownSeq, isClientIdGenerated } = {},
+    metadata: { subject, yjs, knownSeq, isClientIdGenerated, historyId } = {},
     signal,
     reportWarning,
   }: ResendJob,
@@ -121,8 +121,10 @@ async function sendRun(
   handleAck = () => {},
 ): Promise<{ savedCount: number; error?: Error; lastSeq: number }> {
   const sessionOptions = { ...options, skipHistory: true };
+  // The write of historyId follows the first token, and so has the true subject.
+  const mayBePresumed = isClientIdGenerated && historyId === undefined;
   // Any user may have sent edits without an author or with a presumed one, and an alias would apply them again.
-  const overrides = { subject, yjs, knownSeq, refusesAlias: !subject || isClientIdGenerated };
+  const overrides = { subject, yjs, knownSeq, refusesAlias: !subject || mayBePresumed };
   const session = context.openSession(documentId, sessionOptions, overrides);
   session.on("ack", handleAck);
   session.on("warning", reportWarning);

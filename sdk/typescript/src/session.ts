@@ -272,7 +272,7 @@ export class Session extends StateEmitter<SessionEvents> {
       url: urls[0],
       otherUrls: urls.slice(1),
       ownsClientSeqs,
-      isClientIdGenerated: ownsClientSeqs,
+      isClientIdGenerated: ownsClientSeqs && subject === undefined,
     };
     if (source) metadata.adoptedClientIds = [];
     return new Persistence(storedEdits, { documentId, clientId }, metadata, {

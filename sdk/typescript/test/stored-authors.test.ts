@@ -188,3 +188,29 @@ test.each(["unloads", "crashes"])(
     expect(await listWarnings(nextPage)).toEqual(end === "crashes" ? ["client_id_taken"] : []);
   },
 );
+
+test("a stored edit continues its session's alias", async () => {
+  const [page, impostorPage] = [await openPage(), await openPage("bob")];
+  await openSession(page);
+  await connectPage(page);
+  const clientId = await page.evaluate(() => window.session.clientId);
+  await connectPage(impostorPage);
+  await impostorPage.evaluate(
+    ({ id, ...options }) => app.client.open(id, options).append(new TextEncoder().encode("taken")),
+    { id: getDocumentId(), clientId },
+  );
+  await page.evaluate(() => window.session.append(new TextEncoder().encode("online")));
+  await expect.poll(() => countBatches(page)).toBe(0);
+  await page.evaluate(() => {
+    WebSocket.prototype.send = () => {};
+    window.session.submit(new TextEncoder().encode("offline"));
+  });
+  await expect.poll(() => countBatches(page)).toBe(1);
+  await page.close();
+
+  const nextPage = await openPage();
+  await openSession(nextPage, ["later"]);
+  await saveSession(nextPage);
+  const texts = (await readEdits()).map(({ text }) => text);
+  expect(texts).toEqual(["taken", "online", "offline", "later"]);
+});
