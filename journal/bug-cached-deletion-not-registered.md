@@ -6,7 +6,7 @@
 
 **Cause.** The node answered from its route cache. The tombstone stood against the shard's live record, but was not sent to it.
 
-**Fix.** The node registers that tombstone before it answers. A Locate does not, so that `revive` without `--accept-data-loss` changes nothing.
+**Fix.** The node registers that tombstone before it answers, also if the shard lacks the ID, where a second model tester got 503 for ever. A Locate does not, so that `revive` without `--accept-data-loss` changes nothing.
 
 **Cost.** One write and one more read of the shard for the first such answer.
 

@@ -84,20 +84,47 @@ func TestForwardingPointersDoNotBlockAnIDThatTheRevivedHomeShardLacks(t *testing
 }
 
 func TestRepeatedDeletionIsRegisteredInTheRevivedHomeShard(t *testing.T) {
+	for registeredCount, name := range []string{"missed creation", "known creation"} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterForShardLoss(t)
+			areas, rollBack := c.listAreasWithoutShard(), c.prepareShardRollback()
+			c.appendEdits(areas[0], 1, "a")
+			c.RunFor(2 * time.Second)
+			holders := c.listHolders()
+			if registeredCount > 0 {
+				rollBack = c.prepareShardRollback()
+			}
+			require.Nil(t, c.submitRequest(areas[1], newDeleteRequest()).Error)
+			c.RunFor(10 * time.Second)
+			rollBack()
+			c.detachDisks(holders)
+			c.RunFor(10 * time.Second)
+			c.declareNodesLost(holders)
+			c.reviveHomeShard()
+			require.Empty(t, c.getListingGap())
+			require.Len(t, c.listHomeShard(), registeredCount)
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_DELETED, c.submitRequest(areas[1], newDeleteRequest()).Error.GetCode())
+			require.True(t, c.listHomeShard()[0].Record.Configuration.Deleted)
+		})
+	}
+}
+
+func TestDiskFromBeforeAMoveThatTheHomeShardMissedCannotBeRevived(t *testing.T) {
 	c := startClusterForShardLoss(t)
 	areas := c.listAreasWithoutShard()
 	c.appendEdits(areas[0], 1, "a")
-	c.RunFor(2 * time.Second)
-	holders, rollBack := c.listHolders(), c.prepareShardRollback()
-	require.Nil(t, c.submitRequest(areas[1], newDeleteRequest()).Error)
-	c.RunFor(10 * time.Second)
-	rollBack()
-	c.detachDisks(holders)
-	c.RunFor(10 * time.Second)
-	c.declareNodesLost(holders)
-	c.reviveHomeShard()
-	require.Empty(t, c.getListingGap())
-	require.False(t, c.listHomeShard()[0].Record.Configuration.Deleted)
-	require.Equal(t, wire.ErrorCode_ERROR_CODE_DELETED, c.submitRequest(areas[1], newDeleteRequest()).Error.GetCode())
-	require.True(t, c.listHomeShard()[0].Record.Configuration.Deleted)
+	c.RunFor(time.Minute)
+	var mountStaleDisk func()
+	stale := c.listHolders()[2:]
+	c.reviveShardWithout(func() []*world.Node {
+		mountStaleDisk = c.detachDisks(stale)
+		stale[0].Start()
+		c.RunFor(time.Minute)
+		c.moveDocument(areas[1])
+		c.RunFor(time.Minute)
+		return c.listHolders()
+	})
+	stale[0].Crash()
+	mountStaleDisk()
+	require.Equal(t, wire.Condition_CONDITION_DESTROYED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
 }

@@ -46,7 +46,7 @@ func (t *route) finishRequest(pending *pendingRequest, response *wire.Response, 
 		check = &deletionCheck{router: router, key: t.key}
 		check.timer = router.env.Clock.NewTimer(func() { check.releaseAnswers(nil) })
 		router.deletionChecks[t.key] = check
-		router.handler.ReadHomeShard(t.key, func(registered *wire.Record, _ *wire.Error) { check.handleRegistration(registered) })
+		router.handler.ReadHomeShard(t.key, check.handleRegistration)
 	}
 	router.statistics.PendingRequests++
 	check.answers = append(check.answers, deletedAnswer{pending, response, responder, cmp.Or(response.Record, t.record)})
@@ -55,13 +55,13 @@ func (t *route) finishRequest(pending *pendingRequest, response *wire.Response, 
 
 // handleRegistration first registers a deletion that a revived home shard has missed, because only a cache may
 // have it. A Locate does not, so that an inspection changes nothing.
-func (c *deletionCheck) handleRegistration(registered *wire.Record) {
+func (c *deletionCheck) handleRegistration(registered *wire.Record, failure *wire.Error) {
 	live := registered.GetConfiguration()
 	index := slices.IndexFunc(c.answers, func(answer deletedAnswer) bool {
 		return answer.pending.request.GetLocate() == nil && answer.tombstone.GetConfiguration().GetDeleted() &&
-			answer.tombstone.Configuration.GroupId == live.GetGroupId() && !supersedesTombstone(registered, answer.tombstone)
+			(live == nil || answer.tombstone.Configuration.GroupId == live.GroupId) && !supersedesTombstone(registered, answer.tombstone)
 	})
-	if index < 0 || live.Deleted || !c.router.handler.HasRevivedHomeShard(c.key) {
+	if failure != nil || index < 0 || live.GetDeleted() || !c.router.handler.HasRevivedHomeShard(c.key) {
 		c.releaseAnswers(registered)
 		return
 	}
