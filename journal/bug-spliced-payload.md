@@ -8,7 +8,7 @@ With equal sizes, it stored and acknowledged an edit with 64 KiB of another docu
 **Cause.** The receiver kept one payload for each peer and class, and checked only a fragment's offset.
 
 **Fix.** Each connection has its own payloads. One connection carries all fragments of a request, in order.
-Transfers and the site cache already name their stream in each chunk.
+Transfers had [a related bug](bug-restarted-import-has-a-gap.md).
 
 **Cost.** An abandoned payload keeps its memory beside that of the retry, until its connection closes.
 

@@ -50,8 +50,8 @@ type Handler interface {
 	IsRegistrationStalled(key string) bool
 	// CheckCapacity returns why this node takes no more replicas, or nil.
 	CheckCapacity() error
-	// IsDraining reports whether an operator drains this node.
-	IsDraining() bool
+	// IsDrainingOrFull reports whether this node refuses even the replicas that it has admitted.
+	IsDrainingOrFull() bool
 	// IsSpilling reports whether this node leaves key to other sites.
 	IsSpilling(key string) bool
 	// ChooseFollowers returns count nodes to hold the other voters of a group that this node will

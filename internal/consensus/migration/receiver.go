@@ -18,7 +18,7 @@ const (
 	importLifetime = time.Minute
 )
 
-var errDraining = errors.New("the node is draining")
+var errDraining = errors.New("the node is draining or full")
 
 // receiver stores the chunks of one group. A new transfer of the group takes it over from the last one.
 type receiver struct {
@@ -91,7 +91,8 @@ func (m *Migrator) receiveChunk(owner *link.Peer, key string, chunk *wire.Chunk,
 
 func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) (*wire.ChunkAck, error) {
 	// A drain counts neither reservations nor imports, so it may already have reported this node as drained.
-	if m.handler.IsDraining() && m.engine.FindState(key) == nil {
+	// A reservation holds no capacity either.
+	if m.handler.IsDrainingOrFull() && m.engine.FindState(key) == nil {
 		if unfinished := m.inboundByKey[key]; unfinished != nil {
 			m.discardImport(unfinished)
 		}

@@ -729,7 +729,7 @@ type ChunkAck struct {
 	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The refusal is for lack of memory for Relay.max_retained_bytes.
 	IsOmissionRefused bool `protobuf:"varint,4,opt,name=is_omission_refused,json=isOmissionRefused,proto3" json:"is_omission_refused,omitempty"`
-	// The receiver refuses a new replica because it is draining. A relay does not pass on this flag of a follower.
+	// The receiver refuses a new replica because it is draining or full. A relay does not pass on this flag of a follower.
 	IsDraining    bool `protobuf:"varint,5,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

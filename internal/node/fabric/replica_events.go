@@ -182,15 +182,15 @@ func (w wiring) IsSpilling(key string) bool {
 	return w.overlay.LocalSite().IsSpilling(location.Position(key))
 }
 
-// IsDraining implements migration.Handler.
-func (w wiring) IsDraining() bool { return w.overlay.LocalNode().Draining }
+// IsDrainingOrFull implements migration.Handler.
+func (w wiring) IsDrainingOrFull() bool { return w.overlay.LocalNode().Draining || w.isFull() }
 
 // CheckCapacity implements migration.Handler.
 func (w wiring) CheckCapacity() error {
 	switch {
 	case w.isFull():
 		return errors.New("it is full")
-	case w.IsDraining() || w.engine.IsStopping():
+	case w.overlay.LocalNode().Draining || w.engine.IsStopping():
 		return errors.New("it is draining or stopping")
 	default:
 		return nil
