@@ -98,6 +98,9 @@ type Handler struct {
 	mutex       sync.Mutex
 	rooms       map[string]*room
 	idleAuthors *simplelru.LRU[authorKey, author]
+	// reloadingRoom is the last room that reacquireRoom has opened after an abandoned load, at reloadedAt.
+	reloadingRoom *room
+	reloadedAt    time.Time
 	// unreleasedRooms also has the failed rooms that others have replaced in rooms.
 	unreleasedRooms map[*room]struct{}
 	// unstored has the updates that Shutdown has interrupted, and replays those that ResumeUpdates is retrying.
@@ -157,6 +160,10 @@ func (h *Handler) Shutdown(ctx context.Context) {
 func (h *Handler) acquireRoom(documentID string) *room {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	return h.acquireRoomLocked(documentID)
+}
+
+func (h *Handler) acquireRoomLocked(documentID string) *room {
 	acquired := h.rooms[documentID]
 	if acquired == nil || acquired.failure.Load() != nil {
 		acquired = newRoom(h, documentID)
@@ -177,6 +184,9 @@ func (h *Handler) releaseRoom(released *room) {
 	}
 	if h.rooms[released.documentID] == released {
 		delete(h.rooms, released.documentID)
+	}
+	if h.reloadingRoom == released {
+		h.reloadingRoom = nil
 	}
 	delete(h.unreleasedRooms, released)
 	close(released.released)

@@ -65,3 +65,23 @@ func TestHeldChangesOfManyClosedConnectionsStayWithinTheMemoryBudget(t *testing.
 	requireAllStored()
 	knownbug.ExpectFailure(t, symptom)
 }
+
+func TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(storedEdit, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/2)))
+	loop.SetMemory(smallBudgetBytes, 0)
+	loop.Reserve(admission.Read, smallBudgetBytes/2)
+	outage := &outageService{Service: f.service, ended: make(chan struct{})}
+	f = f.startGateway(gateway.Config{Service: outage, Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: 2 * time.Second}})
+	f.sendAndLeave(yjs.StateVector{1: 3}, offlineEdit)
+	close(outage.ended)
+	f.waitUntil("the retries have ended", func() bool { return loop.GetReservedBytes(admission.Edit) == 0 })
+	var symptom error
+	if seq := f.service.ReadAll(documentID).Seq; seq < 3 {
+		symptom = fmt.Errorf("the document has seq %d without the held change", seq)
+	}
+	loop.Release(admission.Read, smallBudgetBytes/2)
+	loop.SetMemory(1<<30, 0)
+	knownbug.ExpectFailure(t, symptom)
+}

@@ -96,7 +96,7 @@ func (r *room) synchronizeMember(c *connection) {
 	case r.history.seq < m.head.Seq:
 		return
 	case isNew:
-		m.isCurrent = true
+		m.isCurrent, r.hadCurrentMember = true, true
 		close(m.becameCurrent)
 		delete(r.joining, c)
 	}

@@ -42,6 +42,8 @@ type replay struct {
 	storedHeldCount int
 	// wasOverloaded is set if the room has failed with overloaded during the last pass.
 	wasOverloaded bool
+	// hasAbandonedLoad is set once room.hasAbandonedLoad was.
+	hasAbandonedLoad bool
 }
 
 func (r *replay) getRemainingBytes() int64 {
@@ -88,6 +90,9 @@ func (p *replayer) runPass(replays []replay, timeout time.Duration) (hasProgress
 	for index := range replays {
 		r := &replays[index]
 		sizeBytes := min(r.record.memoryBytes+r.record.header.sizeBytes+replayConnectionBytes, p.limitBytes)
+		if r.hasAbandonedLoad {
+			sizeBytes = p.limitBytes // Its document may fit only while no other one is loading.
+		}
 		if !r.isFinished() && memory.Acquire(p.handler.ctx, sizeBytes) == nil {
 			workers.Go(func() {
 				defer memory.Release(sizeBytes)
@@ -155,6 +160,7 @@ func (p *replayer) attemptBatch(r *replay, header *UnstoredUpdates, timeout time
 	c.sequencer.retryTimeout = timeout
 	defer func() {
 		r.wasOverloaded = r.wasOverloaded || c.room.failure.Load().GetCode() == protocol.CodeOverloaded
+		r.hasAbandonedLoad = r.hasAbandonedLoad || c.room.hasAbandonedLoad.Load()
 	}()
 	defer c.closeDocument()
 	defer c.closeWithError(nil)

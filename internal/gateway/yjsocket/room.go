@@ -56,8 +56,11 @@ type room struct {
 	awareness awarenessTable
 	members   map[*connection]struct{}
 	// joining holds the members that have their head and are not current yet.
-	joining      map[*connection]struct{}
-	isRenewalDue bool
+	joining          map[*connection]struct{}
+	isRenewalDue     bool
+	hadCurrentMember bool
+	// hasAbandonedLoad is set if the memory budget has refused a large room before hadCurrentMember was.
+	hasAbandonedLoad atomic.Bool
 	// hadWriter permits compaction: a read-only token must cause no write.
 	hadWriter bool
 	// bytesUntilCheck must be appended or deleted before the saving of a compaction is computed again.
@@ -170,6 +173,7 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 	if failure := problem.FromWire(batch.failure); failure != nil {
 		r.closeMembers(failure)
 	} else if failure := r.chargeMemory(isAdmitted); failure != nil {
+		r.abandonLoad()
 		r.closeMembers(failure)
 	}
 	for c := range r.joining {

@@ -144,9 +144,10 @@ func (s *sequencer) retryHeld() {
 		case !failure.Retryable:
 			return
 		default:
-			releaseReplacement()
-			replacement := h.acquireRoom(s.room.documentID)
-			s.room, releaseReplacement = replacement, func() { h.releaseRoom(replacement) }
+			if replacement := h.reacquireRoom(s.room); replacement != nil {
+				releaseReplacement()
+				s.room, releaseReplacement = replacement, func() { h.releaseRoom(replacement) }
+			}
 		}
 		select {
 		case <-time.After(delay):

@@ -1,0 +1,17 @@
+# Held y-websocket updates are lost if their documents do not fit into memory together
+
+**Found by** a model acting as an independent tester. It is fixed in part.
+
+**Symptom.** With `memory_mb = 256`, a client of each of twelve documents of 20 MB sends a small update and leaves. None was stored (YWS-3), with or without a restart. 6312968 stored all.
+
+**Cause.** A [held update](bug-yjs-change-overtakes-earlier-ones.md) needs its whole document. All rooms loaded at once, failed for memory, and started again at once.
+Each connection also kept the partial history of its failed room in memory.
+
+**Fix.** A room that fails for memory before any client has received it frees its history. Such rooms load again one at a time, also during the replay after a restart.
+On separate processes, the replay then stored 12 of 12, and the run without a restart 8 of 12, on overloaded processors.
+
+**Cost.** One such room delays the next for up to 5 s.
+
+**Open.** An update whose document has not loaded within its minute is still discarded. Extending the minute by the time in the queue has not been tried.
+
+**Tests.** `TestRoomsThatExceedTheBudgetFreeTheirHistoriesAndReloadOneAtATime`. `TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime` is expected to fail.
