@@ -8,7 +8,7 @@
 Each connection also kept the partial history of its failed room in memory.
 
 **Fix.** A room that fails for memory before any client has received it frees its history. Such rooms load again one at a time, also during the replay after a restart.
-On separate processes, the replay then stored 12 of 12, and the run without a restart 8 of 12, on overloaded processors.
+On separate processes, the replay then stored 12 of 12. Two runs without a restart stored 12 and 8, the latter on overloaded processors.
 
 **Cost.** One such room delays the next for up to 5 s.
 
