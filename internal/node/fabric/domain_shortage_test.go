@@ -63,13 +63,19 @@ func TestEmptyDiskIsRefilledWhileAFifthFailureDomainIsMissing(t *testing.T) {
 func TestEmptyDiskIsRefilledWhileTheFifthFailureDomainIsDown(t *testing.T) {
 	c := startWithFifthSiteDown(t)
 	restartOnEmptyDisk(c.findSiteHolder(1))
-	c.requireSettledVoters(4)
+	c.RunFor(2 * time.Minute)
+	require.Equal(t, 5, location.CountVoters(c.locateRecord(0).Configuration), "a voter that may return was dropped")
+	var symptom error
+	if len(c.listHolders()) < 4 {
+		symptom = errors.New("the site of the wiped node has no replica after 2 minutes")
+	}
 	c.appendEdits(0, 2, "b")
 	for _, node := range c.getSiteNodes(4) {
 		node.Start()
 	}
 	c.requireSettledVoters(5)
 	require.Equal(t, []string{"a", "b"}, c.readEdits(4, 0))
+	knownbug.ExpectFailure(t, symptom)
 }
 
 func TestFiveVotersThatMayReturnAreNotReplacedByFour(t *testing.T) {

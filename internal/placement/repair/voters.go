@@ -101,8 +101,8 @@ func (r *Repairer) countRequiredVoters(key string, configuration *wire.Configura
 	return r.target.count
 }
 
-// keepsFaultTolerance reports whether voterCount voters give a document at least its present quorum size and
-// number of replicas. A replica that is only down counts, because it may return.
+// keepsFaultTolerance reports whether voterCount voters give a document its present quorum size and
+// more replicas. A replica that is only down counts, because it may return.
 func (r *Repairer) keepsFaultTolerance(replica *replication.Replica, voterCount int) bool {
 	survivorCount := 0
 	for _, member := range location.RankMembers(replica.Record()) {
@@ -111,7 +111,7 @@ func (r *Repairer) keepsFaultTolerance(replica *replication.Replica, voterCount 
 		}
 	}
 	keepsQuorumSize := voterCount/2 >= location.CountVoters(replica.Configuration())/2
-	return !location.IsShardKey(replica.Key()) && keepsQuorumSize && voterCount >= survivorCount
+	return !location.IsShardKey(replica.Key()) && keepsQuorumSize && voterCount > survivorCount
 }
 
 // canShrink reports whether the group may continue with a smaller quorum. Only a home shard does, and only
