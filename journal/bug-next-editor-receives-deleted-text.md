@@ -14,14 +14,14 @@ A node that stops or crashes does not compact for its writers. Only a viewer or 
 ## Fix
 
 The owner records the seq of the first read after a period without an editor, and reports it in `Page.seq_before_editors`. A gateway erases before it
-serves a page if an edit up to that seq has a deletion, or if those edits exceed the page or 64 KiB. An editor's own edits do not count.
+serves a page if an edit up to that seq has a deletion, or if those edits exceed the page or 64 KiB. The edits of an editor's own client ID and subject do not count.
 
 An editor keeps its session, so its appends keep their order and do not wait. `OpenOptions.AcceptFirstPage` discards the first page, and the session
 reads again after the erasure, or after 3 s.
 
 ## What remains
 
-- An editor gets the deleted text if the erasure fails or takes over 3 s, because its open must not depend on a compaction.
+- An editor, or a reader beside one, gets the deleted text if the erasure fails or takes over 3 s, because its open must not depend on a compaction.
 - With an editor connected, content that no edit deletes does not start an erasure: a losing map value, or an insertion into a deleted type. Only a merge of the
   whole document finds it, which would delay most opens.
 - An editor, or a reader beside one, that continues after a seq starts no erasure. A second model tester showed that it otherwise downloaded the whole document after
@@ -30,7 +30,8 @@ reads again after the erasure, or after 3 s.
 
 ## Cost
 
-- Such an open waits for a compaction and a second read. A reader beside an editor can now get the retryable `unavailable` during it.
+- Such an open waits for a compaction and a second read. A reader beside an editor also waits at most 3 s.
+  It was first refused meanwhile, which a second model tester saw last 25 s for 50 MB.
 - A new owner starts without editors, so the first open or read after a move or a failover can compact a document that is in use.
 - A clean document whose earlier edits exceed the first page or 64 KiB is checked once by each node, for each period with editors.
 - An open parses up to 64 KiB of edits on the event loop.

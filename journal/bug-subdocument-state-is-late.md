@@ -8,6 +8,6 @@
 
 **Fix.** A subdocument is busy from the start of a transaction to the end of its cleanup. A transaction that has loaded a subdocument makes `isSynced` false.
 
-**Cost.** One more listener for each subdocument.
+**Cost.** One more listener for each subdocument. With [the wait for the store](bug-sync-precedes-stored-edits.md), a page with 700 subdocuments loads in 7.8 to 10.3 s instead of 5.0 to 6.7 s on shared cores.
 
 **Test.** The last two tests in `sdk/typescript/test/yjs-synced.test.ts`.

@@ -20,8 +20,10 @@ import (
 )
 
 // storeYjsEdits leaves a Yjs document as a writer does whose node has crashed.
-func (f *fixture) storeYjsEdits(edits ...[]byte) {
-	request := &wire.Append{ClientId: "writer", FirstClientSeq: 1, Edits: edits}
+func (f *fixture) storeYjsEdits(edits ...[]byte) { f.storeYjsEditsAs("", edits...) }
+
+func (f *fixture) storeYjsEditsAs(subject string, edits ...[]byte) {
+	request := &wire.Append{ClientId: "writer", Subject: subject, FirstClientSeq: 1, Edits: edits}
 	f.service.Submit("notes", &wire.Request{Operation: &wire.Request_Append{Append: request}}, func(*wire.Response) {})
 	f.service.AddFlags("notes", wire.FlagYjs)
 }
@@ -51,7 +53,7 @@ func TestReadersWaitWhileDeletedTextCannotBeErased(t *testing.T) {
 }
 
 // openEditorDuringErasure returns the first page of an editor whose document's erasure never ends.
-func openEditorDuringErasure(t *testing.T) *protocol.Page {
+func openEditorDuringErasure(t *testing.T) (*fixture, *protocol.Page) {
 	f := startGateway(t, gateway.Config{})
 	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
@@ -61,16 +63,17 @@ func openEditorDuringErasure(t *testing.T) *protocol.Page {
 	})
 	editor := f.dialSocket()
 	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true}`)
-	return readUntil(editor, (*protocol.ServerMessage).GetPage)
+	return f, readUntil(editor, (*protocol.ServerMessage).GetPage)
 }
 
 func TestEditorOpensWhileDeletedTextCannotBeErased(t *testing.T) {
-	require.EqualValues(t, 2, openEditorDuringErasure(t).Seq)
+	_, page := openEditorDuringErasure(t)
+	require.EqualValues(t, 2, page.Seq)
 }
 
 func TestEditorGetsNoDeletedTextDuringASlowErasure(t *testing.T) {
 	var symptom error
-	if strings.Contains(openEditorDuringErasure(t).String(), "secret") {
+	if _, page := openEditorDuringErasure(t); strings.Contains(page.String(), "secret") {
 		symptom = errors.New("the editor's first page has the deleted text")
 	}
 	knownbug.ExpectFailure(t, symptom)
@@ -96,6 +99,23 @@ func TestEditorGetsNoLosingMapValue(t *testing.T) {
 		symptom = errors.New("the editor's first page has the losing map value")
 	}
 	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestReadersBesideAnEditorAreServedWhileDeletedTextCannotBeErased(t *testing.T) {
+	f, _ := openEditorDuringErasure(t)
+	viewer := f.dialSocket()
+	viewer.sendMessages(`id: 1 open {document_id: "notes" client_id: "viewer"}`)
+	outcome, _ := f.sendRaw("GET /v1/docs/notes", "")
+	require.Contains(t, outcome, "200")
+	require.EqualValues(t, 2, readUntil(viewer, (*protocol.ServerMessage).GetPage).Seq)
+}
+
+func TestEditorWithAnotherSubjectsClientIDGetsNoDeletedText(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEditsAs("alice", yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+	editor := f.dialSocket()
+	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "writer" editor: true}`)
+	require.NotContains(t, readUntil(editor, (*protocol.ServerMessage).GetPage).String(), "secret")
 }
 
 func TestResumedEditorGetsOnlyTheEditsThatItMissed(t *testing.T) {

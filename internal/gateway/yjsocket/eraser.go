@@ -81,13 +81,13 @@ func (e *eraser) Submit(documentID string, request *wire.Request, done func(*wir
 	}
 	receivedAt := time.Now().Add(-request.GetElapsed())
 	fabric.Submit(documentID, request.CloneVT(), func(response *wire.Response) {
-		if response.Error != nil || !e.needsErasure(documentID, "", response.Page) {
+		if response.Error != nil || !e.needsErasure(documentID, nil, response.Page) {
 			done(response)
 			return
 		}
-		version := getVersion(documentID, response.Page)
+		version, hasEditor := getVersion(documentID, response.Page), !response.Page.HasNoEditor
 		go func() {
-			if failure := e.eraseDeletedContent(version, receivedAt); failure != nil {
+			if failure := e.eraseForReader(version, hasEditor, receivedAt); failure != nil {
 				done(&wire.Response{Error: failure})
 			} else {
 				// A read that has waited beyond erasureTimeout needs the time for its transfer again.
@@ -117,19 +117,15 @@ func (e *eraser) Open(options service.OpenOptions, listener service.Listener) se
 // fails or outlasts editorErasureTimeout.
 func (e *eraser) openEditor(options service.OpenOptions, listener service.Listener) service.Session {
 	opened := make(chan service.Session, 1)
-	documentID, clientID := options.DocumentID, options.ClientID
+	documentID, editor := options.DocumentID, new(options)
 	options.AcceptFirstPage = func(head *wire.Page) bool {
-		if !e.needsErasure(documentID, clientID, head) {
+		if !e.needsErasure(documentID, editor, head) {
 			return true
 		}
 		version := getVersion(documentID, head)
 		go func() {
-			session := <-opened
-			timer := time.AfterFunc(editorErasureTimeout, session.Resume)
-			_ = e.eraseDeletedContent(version, time.Now()) // The next open or read repeats a failed erasure.
-			if timer.Stop() {
-				session.Resume()
-			}
+			e.attemptErasure(version)
+			(<-opened).Resume()
 		}()
 		return false
 	}
@@ -138,18 +134,37 @@ func (e *eraser) openEditor(options service.OpenOptions, listener service.Listen
 	return session
 }
 
-// needsErasure reports whether page may hold deleted content that its reader must not get. editorID is the reader's
-// client ID, or empty unless it is an editor. It runs on the event loop, so it parses only a small page.
-func (e *eraser) needsErasure(documentID, editorID string, page *wire.Page) bool {
+// attemptErasure waits at most editorErasureTimeout for an erasure. The next open or read repeats a failed one.
+func (e *eraser) attemptErasure(version documentVersion) {
+	results := make(chan *wire.Error, 1)
+	go func() { results <- e.eraseDeletedContent(version, time.Now()) }()
+	select {
+	case <-results:
+	case <-time.After(editorErasureTimeout):
+	}
+}
+
+// eraseForReader does not refuse the reader of a document that is in use, because each new owner asks for its erasure.
+func (e *eraser) eraseForReader(version documentVersion, hasEditor bool, receivedAt time.Time) *wire.Error {
+	if !hasEditor {
+		return e.eraseDeletedContent(version, receivedAt)
+	}
+	e.attemptErasure(version)
+	return nil
+}
+
+// needsErasure reports whether page may hold deleted content that its reader must not get. editor is nil
+// unless that is an editor. It runs on the event loop, so it parses only a small page.
+func (e *eraser) needsErasure(documentID string, editor *service.OpenOptions, page *wire.Page) bool {
 	version := getVersion(documentID, page)
 	if !page.HasNoEditor && page.SeqBeforeEditors == 0 || page.Flags&wire.FlagKeepDeleted != 0 || e.cleanVersions.Contains(version) {
 		return false
 	}
 	// An editor's own page has HasNoEditor if its read was forwarded, because such a read does not subscribe.
-	if !page.HasNoEditor || editorID != "" {
+	if !page.HasNoEditor || editor != nil {
 		// After a change of owner, a compaction would make each reconnecting client download the whole document.
 		isResumed := page.Snapshot == nil && len(page.Edits) > 0 && page.Edits[0].Seq > 1
-		return !isResumed && mayDeleteUpTo(page, version.seq, editorID)
+		return !isResumed && mayDeleteUpTo(page, version.seq, editor)
 	}
 	lastSeq, editBytes := page.Snapshot.GetSeq(), 0
 	for _, edit := range page.Edits {
@@ -161,15 +176,15 @@ func (e *eraser) needsErasure(documentID, editorID string, page *wire.Page) bool
 	return lastSeq != 0 && (lastSeq < page.Seq || followsOthers || editBytes > largeInputBytes || slices.ContainsFunc(page.Edits, mayDelete))
 }
 
-// mayDeleteUpTo reports whether another client than editorID may have a deletion from the start of page up to maxSeq.
+// mayDeleteUpTo reports whether another client than editor, which may be nil, may have a deletion from the start of page up to maxSeq.
 // It ignores the deletions that Yjs derives, because a check for those would delay the opens of most documents.
-func mayDeleteUpTo(page *wire.Page, maxSeq uint64, editorID string) bool {
+func mayDeleteUpTo(page *wire.Page, maxSeq uint64, editor *service.OpenOptions) bool {
 	lastSeq, editBytes := page.Snapshot.GetSeq(), 0
 	for _, edit := range page.Edits {
 		if lastSeq = edit.Seq; lastSeq > maxSeq {
 			break
 		}
-		if editorID != "" && edit.ClientId == editorID {
+		if editor != nil && edit.ClientId == editor.ClientID && edit.Subject == editor.Subject {
 			continue
 		}
 		if editBytes += len(edit.Data); editBytes > largeInputBytes {
