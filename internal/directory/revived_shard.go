@@ -13,6 +13,8 @@ const (
 	ReregistrationComplete = "1"
 	// generationsPerRevival exceeds the revivals and restores of any one document.
 	generationsPerRevival = 1000
+	// firstReleaseGeneration is the lowest one after a revival of disk format 2, which has the version 0.
+	firstReleaseGeneration = generationsPerRevival / 2
 )
 
 func (d *Directory) findRevival(documentKey string) *wire.ClusterEntry {
@@ -38,9 +40,8 @@ func (d *Directory) GetMinGeneration(key string) uint64 {
 	return computeMinGeneration(d.findRevival(key))
 }
 
-// computeMinGeneration reserves generation 1 for deletions if revival has the version 0, as one of disk format 2 does.
 func computeMinGeneration(revival *wire.ClusterEntry) uint64 {
-	return max(revival.Version*generationsPerRevival, 2)
+	return max(revival.Version*generationsPerRevival, firstReleaseGeneration)
 }
 
 // GetNextGeneration returns the generation for a revival, restore or deletion of the group without a quorum whose last record is newest.
@@ -57,6 +58,12 @@ func (d *Directory) MayHaveUnregisteredSuccessor(key string, record *wire.Record
 // countPrecedingRevivals returns how often the home shard had been revived when the generation of record was issued.
 func countPrecedingRevivals(record *wire.Record) uint64 {
 	return record.Configuration.Generation / generationsPerRevival
+}
+
+// isSeparatedByRevival reports whether the home shard was revived between the generations of earlier and later.
+func isSeparatedByRevival(earlier, later *wire.Record) bool {
+	return countPrecedingRevivals(later) > countPrecedingRevivals(earlier) ||
+		earlier.Configuration.Generation < firstReleaseGeneration && later.Configuration.Generation >= firstReleaseGeneration
 }
 
 // newFirstRecord returns the record of a new document.

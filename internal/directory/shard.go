@@ -218,7 +218,11 @@ func (s *Shard) replacesTentative(update *wire.KeyedRecord, registered *wire.Rec
 	if update.IsTentative || registered == nil || isSameGroup(update.Record, registered) || candidate.Deleted || registered.Configuration.Deleted {
 		return false
 	}
-	mayBeOlder := !registered.Configuration.CreatedByRestore && countPrecedingRevivals(registered)+1 < s.replica.Configuration().Generation
+	revivalCount := s.replica.Configuration().Generation
+	// That count omits a revival of disk format 2.
+	predatesTwoRevivals := countPrecedingRevivals(registered)+1 < revivalCount ||
+		isSeparatedByRevival(registered, update.Record) && countPrecedingRevivals(update.Record) < revivalCount
+	mayBeOlder := !registered.Configuration.CreatedByRestore && predatesTwoRevivals
 	return (location.IsUnregistered(candidate, registered) || mayBeOlder) && s.isTentative(update.Key, registered)
 }
 
@@ -245,7 +249,7 @@ func isMissedRegistration(record, registered *wire.Record) bool {
 		return true
 	case registered.Configuration.Deleted:
 		// A revival lies between the deletion and record. A higher generation alone does not prove that order.
-		return countPrecedingRevivals(record) > countPrecedingRevivals(registered)
+		return isSeparatedByRevival(registered, record)
 	default:
 		// A restore replaces a lost group. Any other registered group may have acknowledged edits since the last revival.
 		return record.Configuration.CreatedByRestore && record.Configuration.Generation > registered.Configuration.Generation

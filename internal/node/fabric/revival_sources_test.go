@@ -128,3 +128,46 @@ func TestDiskFromBeforeAMoveThatTheHomeShardMissedCannotBeRevived(t *testing.T) 
 	mountStaleDisk()
 	require.Equal(t, wire.Condition_CONDITION_DESTROYED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
 }
+
+func TestDocumentCreatedAfterARevivalByTheFirstReleaseSurvivesTheNext(t *testing.T) {
+	for _, olderState := range []string{"deleted", "live"} {
+		t.Run(olderState, func(t *testing.T) {
+			c, shardKey := startClusterForShardLoss(t), location.HomeShardKey(location.DocumentKey(documentID))
+			areas, survivor, rollBack := c.listAreasWithoutShard(), c.listShardHolders(shardKey)[0], c.prepareShardRollback()
+			c.appendEdits(areas[0], 1, "old")
+			c.RunFor(time.Minute)
+			holders := c.listHolders()
+			if olderState == "deleted" {
+				require.Nil(t, c.submitRequest(areas[0], newDeleteRequest()).Error)
+				c.RunFor(time.Minute)
+			}
+			c.syncDisks(holders)
+			rollBack()
+			olderDisk := holders[0].Disk.CopyImage()
+			c.detachDisks(holders)
+			c.restartAllNodes()
+			c.reviveAsFirstRelease(survivor, shardKey)
+			c.RunFor(time.Minute)
+
+			rollBack = c.prepareShardRollback()
+			c.appendEdits(areas[1], 1, "new")
+			c.RunFor(time.Minute)
+			newer := c.listHolders()
+			rollBack()
+			holders[0].Crash()
+			holders[0].Disk.RollBack(olderDisk)
+			holders[0].Start()
+			// The older disk registers first.
+			for _, node := range newer {
+				node.Pause()
+			}
+			c.reviveHomeShard()
+			c.RunFor(10 * time.Second)
+			for _, node := range newer {
+				node.Resume()
+			}
+			c.RunFor(time.Minute)
+			c.requireEditsAtAllNodes("new")
+		})
+	}
+}
