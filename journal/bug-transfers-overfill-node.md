@@ -1,4 +1,4 @@
-# Admitted transfers overfilled a node
+# Admitted transfers overfilled a node (partly open)
 
 **Found by** a model acting as an independent tester.
 
@@ -10,4 +10,7 @@
 
 **Cost.** The bytes of such a move are wasted. Placement may try it again once the discarded imports have freed the space.
 
-**Test.** `TestNodeThatFillsDuringATransferGetsNoReplica`.
+**Still open.** A low disk ends no repair. That was tried, and a second model tester saw 60 repairs discarded and restarted every 50 s, with none finishing.
+A fix needs reservations that hold disk space.
+
+**Test.** `TestNodeThatFillsDuringATransferGetsNoReplica`. `TestRepairAddsNoReplicaToADiskThatHasBecomeLow` is expected to fail.

@@ -51,7 +51,7 @@ type Handler interface {
 	// CheckCapacity returns why this node takes no more replicas, or nil.
 	CheckCapacity() error
 	// IsDrainingOrFull reports whether this node refuses even the replicas that it has admitted.
-	IsDrainingOrFull() bool
+	IsDrainingOrFull(isRepair bool) bool
 	// IsSpilling reports whether this node leaves key to other sites.
 	IsSpilling(key string) bool
 	// ChooseFollowers returns count nodes to hold the other voters of a group that this node will

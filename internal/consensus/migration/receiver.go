@@ -92,7 +92,7 @@ func (m *Migrator) receiveChunk(owner *link.Peer, key string, chunk *wire.Chunk,
 func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) (*wire.ChunkAck, error) {
 	// A drain counts neither reservations nor imports, so it may already have reported this node as drained.
 	// A reservation holds no capacity either.
-	if m.handler.IsDrainingOrFull() && m.engine.FindState(key) == nil {
+	if m.handler.IsDrainingOrFull(chunk.Priority.GetRepair()) && m.engine.FindState(key) == nil {
 		if unfinished := m.inboundByKey[key]; unfinished != nil {
 			m.discardImport(unfinished)
 		}

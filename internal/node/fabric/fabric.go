@@ -179,8 +179,10 @@ func (f *Fabric) updateLocalState() {
 	f.overlay.SetFull(f.isFull())
 }
 
-func (f *Fabric) isFull() bool {
-	return f.isDiskLow || f.engine.Statistics().StoredReplicas >= f.config.MaxReplicas
+func (f *Fabric) isFull() bool { return f.isDiskLow || f.hasMaxReplicas() }
+
+func (f *Fabric) hasMaxReplicas() bool {
+	return f.engine.Statistics().StoredReplicas >= f.config.MaxReplicas
 }
 
 // Spiller returns the rule by which the node leaves new work to other sites.

@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func TestNodeThatFillsDuringATransferGetsNoReplica(t *testing.T) {
@@ -23,4 +25,17 @@ func TestNodeThatFillsDuringATransferGetsNoReplica(t *testing.T) {
 			c.requireEdits(edits)
 		})
 	}
+}
+
+func TestRepairAddsNoReplicaToADiskThatHasBecomeLow(t *testing.T) {
+	c, _ := startTransferCluster(t, 100<<10, 10, 100<<10)
+	setLocalDraining(c.listHolders()[1], true)
+	node := c.awaitLearners()[0]
+	c.RunFor(3 * time.Second)
+	node.Do(func() { getFabric(node).SetDiskLow(true) })
+	var symptom error
+	if c.RunUntil(90*time.Second, func() bool { return slices.Contains(c.listHolders(), node) }) {
+		symptom = errors.New("the node with a low disk has installed a replica")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
