@@ -2,6 +2,7 @@ package migration
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -42,7 +43,9 @@ func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve
 	for index, node := range nodes {
 		message := &wire.Message{Key: key, Body: &wire.Message_Reserve{Reserve: request}}
 		m.links.GetPeer(node).Call(message, reserveTimeout, func(reply *wire.Message, err error) {
-			if refusal := reply.GetReservation().GetRefusal(); refusal != "" {
+			if reply.GetReservation().GetIsLinkReset() {
+				err = link.ErrReset
+			} else if refusal := reply.GetReservation().GetRefusal(); refusal != "" {
 				err = fmt.Errorf("node %q refused the replica: %s", node.Name, refusal)
 			}
 			members[index], firstError = reply.GetReservation().GetMembers(), cmp.Or(firstError, err)
@@ -69,7 +72,7 @@ func (m *Migrator) HandleReserve(from *link.Peer, message *wire.Message) {
 	reply := func(followers []*wire.Member, err error) {
 		reservation := &wire.Reservation{Members: append([]*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}, followers...)}
 		if err != nil {
-			reservation = &wire.Reservation{Refusal: err.Error()}
+			reservation = &wire.Reservation{Refusal: err.Error(), IsLinkReset: errors.Is(err, link.ErrReset)}
 		}
 		from.Reply(message, &wire.Message{Body: &wire.Message_Reservation{Reservation: reservation}})
 	}

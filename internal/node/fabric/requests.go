@@ -127,7 +127,7 @@ func (w wiring) awaitOrReplaceMove(replica *replication.Replica, split *document
 func (w wiring) moveDocument(replica *replication.Replica, split *document.Split, request *wire.Request, reply func(*wire.Response)) {
 	site := request.GetMove().Site
 	w.placer.MoveToSite(replica, site, func() bool { return split.IsFencedSince(request) }, func(err error) {
-		if err == nil || errors.Is(err, migration.ErrBusy) || errors.Is(err, migration.ErrAbandoned) {
+		if err == nil || errors.Is(err, migration.ErrBusy) || errors.Is(err, migration.ErrAbandoned) || errors.Is(err, link.ErrReset) {
 			reply(replication.NewRedirect())
 			return
 		}
