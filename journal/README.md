@@ -129,8 +129,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A resumed node applied a large edit that its client had abandoned](bug-abandoned-large-body.md)
 - [Reads whose clients had left blocked later reads](bug-abandoned-reads.md)
 - [A Yjs upload was stored long after its token had expired](bug-announced-upload-outlives-token.md)
+- [An applied snapshot got the terminal `deleted`](bug-applied-snapshot-gets-deleted.md)
+- [The audit accepted `already_applied` too early, and ran only with tokens](bug-audit-accepts-early-trim.md)
+- [The audit sometimes trimmed no window](bug-audit-misses-trimmed-windows.md)
 - [A second provider of a Y.Doc had no visible cursor](bug-awareness-clock-restarts.md)
 - [A stored Yjs update with reused IDs was deleted or garbled in the background](bug-background-yjs-id-conflict.md)
+- [A backup that overlapped a home shard's revival omitted documents](bug-backup-during-revival.md)
 - [A backup could join pages of two histories](bug-backup-joins-two-histories.md)
 - [A backup skipped a document with many clients](bug-backup-of-many-clients.md)
 - [A backup of another release's cluster omitted the client windows](bug-backup-omits-client-windows.md)
@@ -141,6 +145,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A browser repeated a snapshot, and its first copy overwrote a later one](bug-browser-repeats-snapshot.md)
 - [A busy page skipped its stored edits](bug-busy-page-skips-stored-edits.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bug-ca-file-variable.md)
+- [After a revival, a repeated deletion registered nothing](bug-cached-deletion-not-registered.md)
 - [A replaced key file was not loaded](bug-changed-key-file-is-not-reloaded.md)
 - [Reads of a large Yjs document failed for as long as a job wrote to it](bug-changing-yjs-document-is-never-read.md)
 - [A Go checkpoint that was resumed twice doubled its edit](bug-checkpoint-resumed-twice.md)
@@ -156,6 +161,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A deleted document without a quorum was never erased](bug-deleted-document-without-quorum.md)
 - [Deleted Yjs text stayed readable](bug-deleted-yjs-text-stays-readable.md)
 - [A repeated DELETE got 204, and the only PUT of a new ID got 200](bug-deletion-and-creation-answers.md)
+- [Deleting an ID did not erase its kept replicas in a home shard that 4039bb0 had revived](bug-deletion-keeps-unregistered-replicas.md)
 - [A compaction that did not fit blocked every erasure](bug-deletion-on-low-disk.md)
 - [A deletion from between disconnect and connect was not stored until the sync](bug-deletion-while-disconnected-not-stored.md)
 - [The demo showed a stopped cluster as live](bug-demo-of-stopped-cluster.md)
@@ -170,10 +176,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An edit after an unpaired high surrogate damaged the next character (partly open)](bug-edit-after-unpaired-surrogate.md)
 - [An edit submitted while the page unloaded was lost](bug-edit-at-unload.md)
 - [Each edit before an emoji retained a copy of the text after it](bug-edit-before-emoji-retains-text.md)
+- [An edit was applied again as the profile's previous user's](bug-edit-resent-as-previous-user.md)
 - [An edit without a subject was applied twice](bug-edit-without-subject-applied-twice.md)
-- [A format without effect damages an emoji in the local `Y.Doc` (open)](bug-empty-format-damages-emoji.md)
+- [A format without effect damaged an emoji in the local `Y.Doc`](bug-empty-format-damages-emoji.md)
 - [An empty command shifted a home shard's replies](bug-empty-shard-command.md)
-- [An ID that 6312968 created again after a shard revival has two groups of one generation (partly open)](bug-equal-generations-after-upgrade.md)
+- [An ID that 6312968 created again after a shard revival has two groups of one generation](bug-equal-generations-after-upgrade.md)
 - [At a low limit on open files, eviction closes peer connections that are in use](bug-eviction-closes-active-connections.md)
 - [A forgotten client's edit was applied twice](bug-expired-client-applied-twice.md)
 - [One failed getToken showed a stored draft to the next user](bug-failed-token-shows-previous-draft.md)
@@ -183,8 +190,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A fault with pauses above 40 s moved its documents each time](bug-fault-with-long-pauses.md)
 - [A move in progress undid a later move to the current site](bug-fenced-move-undoes-later-move.md)
 - [A fenced snapshot overwrote its successful retry](bug-fenced-snapshot-overwrites-retry.md)
+- [A page of 4039bb0 deleted or doubled another user's stored edits](bug-first-release-deletes-foreign-queue.md)
 - [An edit that the first release stored was applied again under the next user](bug-first-release-edit-applied-twice.md)
 - [A revival by the first release did not supersede a longer log](bug-first-release-revival-lowers-index.md)
+- [A home shard that 4039bb0 had revived never regained its documents](bug-first-release-revival-not-reregistered.md)
 - [Flapping links add too many moves (open)](bug-flapping-links-add-moves.md)
 - [A flush that would have freed space waited for space, and blocked every erasure](bug-flush-space-check-blocks-erasures.md)
 - [A node that could not start still raised the disk format](bug-format-raised-before-lock.md)
@@ -198,12 +207,14 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The Go library reported an applied edit as refused](bug-go-refusal-of-applied-edit.md)
 - [An HTTP request in a callback of the Go library never left a silent node](bug-go-request-in-callback.md)
 - [Idle sockets held every handshake slot of the peer port](bug-handshake-slots.md)
-- [A stopping node discards the updates of a y-websocket client that has left](bug-held-yjs-update-discarded-at-stop.md)
+- [A stopping node discarded the updates of a y-websocket client that has left](bug-held-yjs-update-discarded-at-stop.md)
 - [A held y-websocket change was discarded while an earlier one was being retried](bug-held-yjs-update-discarded-behind-retried-one.md)
-- [A node without memory discards the updates of a y-websocket client that has left](bug-held-yjs-update-discarded-without-memory.md)
+- [A node without memory discarded the updates of a y-websocket client that has left](bug-held-yjs-update-discarded-without-memory.md)
 - [A held y-websocket change was discarded during an outage](bug-held-yjs-update-lost-in-outage.md)
+- [Held y-websocket updates made a node refuse all appends, and still exceed its memory](bug-held-yjs-updates-fill-the-node.md)
+- [Held y-websocket updates are lost if their documents do not fit into memory together](bug-held-yjs-updates-of-large-documents.md)
 - [An idle HTTP client was told to start again](bug-idle-http-client-gets-gap.md)
-- [An incomplete upload keeps the owner's memory for a minute (open)](bug-incomplete-payload-keeps-memory.md)
+- [An incomplete upload kept the owner's memory for a minute](bug-incomplete-payload-keeps-memory.md)
 - [A report drew an infinite latency as 10 or 100 ms](bug-infinite-latency-in-chart.md)
 - [No `init` succeeded after the arbiter had lost its disk](bug-init-after-arbiter-disk-loss.md)
 - [`init` could place the home shards on a part of the ring](bug-init-on-partial-ring.md)
@@ -215,17 +226,22 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One large client_seq made a document unreadable in TypeScript](bug-large-client-seq.md)
 - [A large first Open or Request got no answer](bug-large-open-gets-no-answer.md)
 - [A restore of large documents stalled in an idle cluster](bug-large-restore-stalls.md)
-- [Concurrent requests on large Yjs documents almost all fail (open)](bug-large-yjs-requests-collapse.md)
+- [Concurrent requests on large Yjs documents almost all failed](bug-large-yjs-requests-collapse.md)
 - [A restarted last survivor refused `remove --lost` with advice that could not work](bug-last-survivor-wrong-advice.md)
 - [A burst of cold reads got its first bytes after 8 to 14 s](bug-late-cold-reads.md)
 - [A compaction or a Yjs update was answered after 6 to 9 s](bug-late-yjs-request.md)
+- [The test of lost documents fails on a busy host](bug-loss-test-fails-on-busy-host.md)
 - [Deleting a lost document left its bytes on former holders](bug-lost-document-not-erased.md)
 - [The search for overwritten map values stalled a room and exhausted a node's memory](bug-map-search-stalls-room-and-node.md)
 - [Different content under one Yjs ID counted as saved (partly open)](bug-missed-id-conflicts.md)
 - [The answers to a move were not final](bug-move-answers.md)
+- [Documents moved onto nodes that a drain had reported as drained](bug-move-onto-drained-node.md)
 - [A nearly full node never reclaimed deleted data](bug-nearly-full-disk-never-reclaims.md)
+- [The tombstone of an unregistered newer document blocked moves of the registered one](bug-newer-tombstone-blocks-moves.md)
+- [The next editor received deleted Yjs text](bug-next-editor-receives-deleted-text.md)
 - [nginx refuses some valid document IDs (open)](bug-nginx-refuses-valid-ids.md)
 - [nginx repeated a write, and its first copy took effect later](bug-nginx-repeats-writes.md)
+- [With five replicas and four failure domains, an empty disk was not refilled](bug-no-repair-without-fifth-domain.md)
 - [One node without token keys turned authorization off](bug-node-without-token-keys.md)
 - [An edit from a page that never connected was reported as expired](bug-offline-edit-reported-expired.md)
 - [After an offline reload, typing went into an old state of the draft and was deleted](bug-offline-reload-shows-old-draft.md)
@@ -233,7 +249,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A tab with the first release erased newer stored edits](bug-old-tab-erases-stored-edits.md)
 - [An old tombstone blocked the registration of a newer document](bug-old-tombstone-blocks-registration.md)
 - [An old tombstone hid a document of a later generation](bug-old-tombstone-hides-document.md)
-- [An older live document blocks the registration of a newer one (open)](bug-older-document-blocks-registration.md)
+- [An older live document blocked the registration of a newer one, and both served](bug-older-document-blocks-registration.md)
 - [With Yjs before 13.6.9, a provider dropped received edits](bug-older-yjs-drops-updates.md)
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
@@ -242,6 +258,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Peer connections took the store's file descriptors](bug-peers-take-store-descriptors.md)
 - [`PendingEdits` left out the edits of a resumed checkpoint](bug-pending-edits-omit-checkpoint.md)
 - [A replacement was accepted behind a pending Yjs update](bug-pending-yjs-element-counts-as-dependency.md)
+- [A forwarding pointer blocked an ID that its revived home shard lacked](bug-pointer-blocks-free-id.md)
 - [Presence above 16 MiB was dropped without a refusal](bug-presence-overflow.md)
 - [In a full document, the provider's deletion overtook a waiting paste](bug-provider-deletion-overtakes.md)
 - [Queued reads never finished if their documents got new snapshots](bug-queued-read-of-replaced-snapshot.md)
@@ -253,15 +270,19 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A fenced or older snapshot changed a Yjs document](bug-refused-snapshot-changes-document.md)
 - [One refused stored edit ended every later session](bug-refused-stored-edit-ends-sessions.md)
 - [Concurrent cold reads through a relay never finished](bug-relayed-read-collapse.md)
+- [Moves of recently read documents made their target refuse reads](bug-relays-retain-snapshots.md)
+- [A checkpoint of 6312968 was applied twice after the upgrade](bug-released-checkpoint-applied-twice.md)
 - [`remove --wait` never ended at a node of the removed site](bug-remove-wait-never-ends.md)
 - [A removed authority kept its connections](bug-removed-authority.md)
-- [A removed token key stays valid if it was the only one in its file (open)](bug-removed-token-key-stays-valid.md)
+- [A removed token key stayed valid if it was the only one in its file](bug-removed-token-key-stays-valid.md)
 - [The documented renewal of a certificate broke HTTPS](bug-renewal-loses-hosts.md)
 - [A repeated `append --lines` compared another subject's edits](bug-repeated-lines-of-another-subject.md)
 - [A restore that was repeated after a shard revival gave a document two owners](bug-repeated-restore-gives-two-owners.md)
 - [Waiting requests stop the edits of their connection](bug-requests-stop-connection.md)
+- [A reset between nodes made a move's refusal terminal](bug-reset-refuses-move.md)
 - [A restarted idle node kept the space of deleted ranges](bug-restart-forgets-garbage.md)
 - [A deferral or a transfer restarted the deadline of a read](bug-restarted-deadline.md)
+- [An import that a late chunk had restarted could lack edits](bug-restarted-import-has-a-gap.md)
 - [A restore into an empty document kept its history](bug-restore-into-empty-document.md)
 - [A repeated restore reported a changed document as verified](bug-restore-verifies-other-content.md)
 - [A restore never ended if its node owned a large document of the file](bug-restore-waits-for-own-memory.md)
@@ -269,6 +290,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The retry of a large Yjs import got a terminal 413, although it was stored](bug-retried-yjs-import-refused.md)
 - [Disks that returned after a revival gave a document two owners](bug-returned-disks-give-two-owners.md)
 - [Text in a reloaded subdocument was called saved and never stored](bug-reused-yjs-ids.md)
+- [A home shard was revived from a replica that repair had replaced](bug-revival-from-replaced-replica.md)
 - [`bivane revive` omitted documents and reported success](bug-revive-omits-documents.md)
 - [`bivane revive` could not revive a group whose survivor still led it](bug-revive-refused-by-growing-log.md)
 - [A revived home shard never learned of the creations and moves that it had missed](bug-revived-shard-misses-documents.md)
@@ -276,6 +298,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One broken link let `remove --lost` remove a running node](bug-running-node-removed-as-lost.md)
 - [A node was `safe_to_stop` in a report that listed its co-voter as unreachable](bug-safe-to-stop-beside-unreachable-voter.md)
 - [isSaved was true while a refused edit waited in the store](bug-saved-with-waiting-stored-edit.md)
+- [A large file of saved y-websocket updates kept the restarted node overloaded](bug-saved-yjs-updates-overload-the-next-start.md)
 - [A home shard's record count was too low after a crash](bug-shard-record-count.md)
 - [A short read waited for the transfers of other readers](bug-short-read-waits.md)
 - [A node that started on a slow disk accepted connections and was silent](bug-silent-starting-node.md)
@@ -283,6 +306,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A starting node with a slow clock accepted expired tokens](bug-slow-clock-at-start.md)
 - [A follower with a slow disk exceeded `memory_mb`](bug-slow-disk-exceeds-memory.md)
 - [Slow downloads make a node refuse another large document](bug-slow-downloads.md)
+- [A slow move blocked the repair and the deletion of its document](bug-slow-move-blocks-repair.md)
 - [A read that was slower than the snapshots never succeeded](bug-slow-read-never-succeeds.md)
 - [Writing every stored document after a restart takes more than 10 s (open)](bug-slow-recovery-of-stored-documents.md)
 - [A slow y-websocket client was not recognised when it returned](bug-slow-yjs-client-not-recognised.md)
@@ -291,8 +315,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A small snapshot was refused only after 5.7 s](bug-snapshot-refused-late.md)
 - [A token with only `snapshot` appended edits](bug-snapshot-token-appends.md)
 - [Behind nginx, a snapshot waits 150 s for a hung node (partly open)](bug-snapshot-waits-for-hung-node.md)
+- [Late fragments of an earlier connection entered another request](bug-spliced-payload.md)
+- [A stale replica suspended an intact document, and an older tombstone then hid it](bug-stale-replica-suspends-intact-document.md)
 - [A stalled upload blocked the next restore](bug-stalled-restore-upload.md)
 - [Status omitted a document whose replicas had all vanished in rollbacks](bug-status-after-rollbacks.md)
+- [Status omitted lost documents whose move a revived home shard had missed](bug-status-misses-moved-lost-document.md)
 - [A stopping node delayed creations at other sites](bug-stop-delays-creations.md)
 - [Two voters that stopped together passed the ownership back and forth](bug-stopping-voters-exchange-ownership.md)
 - [After a restore, one stored edit blocked every later edit](bug-stored-edit-blocks-after-restore.md)
@@ -304,12 +331,16 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A reload with offline edits deleted saved content](bug-stored-yjs-updates-before-history.md)
 - [Stored typing was never sent between an undone paste and a paste that does not fit](bug-stored-yjs-updates-behind-undone-paste.md)
 - [Stored Yjs updates deleted saved text when their dependency was lost](bug-stored-yjs-updates-without-dependency.md)
+- [A provider's state omitted a subdocument during a transaction](bug-subdocument-state-is-late.md)
 - [A subject's new edit was acknowledged as another writer's retry](bug-subject-edit-taken-for-shared-edit.md)
 - [A returning disk's deletion erased a revived document](bug-superseded-deletion-erases-revived-document.md)
 - [A home shard's former voters served beside its revival](bug-superseded-home-shard-serves.md)
+- [A provider was synced before it had read its store](bug-sync-precedes-stored-edits.md)
 - [A synced y-websocket client stayed behind](bug-synced-client-stays-behind.md)
 - [A terminal error of getToken was ignored at a refresh](bug-terminal-token-error-ignored.md)
+- [After a third revival, a returned newer document erased a serving older one](bug-third-revival-erases-serving-document.md)
 - [`remove --lost` removed a running node whose certificate was rejected](bug-tls-rejected-node-removed-as-lost.md)
+- [Admitted transfers overfilled a node (partly open)](bug-transfers-overfill-node.md)
 - [A block that failed one read was quarantined](bug-transient-read-error-quarantines.md)
 - [A trimmed window acknowledged other bytes](bug-trimmed-window-acks-other-bytes.md)
 - [The TypeScript library took already_applied as proof for other bytes](bug-typescript-already-applied-without-proof.md)
@@ -324,6 +355,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Rebuilding client windows blocked new clients for seconds](bug-window-rebuild-blocks-new-clients.md)
 - [A wiped node that is its own only seed took itself for the cluster](bug-wiped-seed-ready-too-early.md)
 - [A y-websocket client in Node never syncs a document above 100 MiB (open)](bug-ws-message-limit.md)
+- [After a revival, a node discarded a y-websocket user's next update](bug-y-websocket-author-of-another-history.md)
 - [A y-websocket client reconnected for ever without a close code](bug-y-websocket-reconnects-without-close-code.md)
 - [A y-websocket change overtook earlier ones](bug-yjs-change-overtakes-earlier-ones.md)
 - [A tab's stored Yjs edit waited behind another tab's refused paste](bug-yjs-queue-waits-behind-other-tab.md)
