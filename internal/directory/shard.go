@@ -218,11 +218,7 @@ func (s *Shard) replacesTentative(update *wire.KeyedRecord, registered *wire.Rec
 	if update.IsTentative || registered == nil || isSameGroup(update.Record, registered) || candidate.Deleted || registered.Configuration.Deleted {
 		return false
 	}
-	revivalCount := s.replica.Configuration().Generation
-	// That count omits a revival of disk format 2.
-	predatesTwoRevivals := countPrecedingRevivals(registered)+1 < revivalCount ||
-		isSeparatedByRevival(registered, update.Record) && countPrecedingRevivals(update.Record) < revivalCount
-	mayBeOlder := !registered.Configuration.CreatedByRestore && predatesTwoRevivals
+	mayBeOlder := !registered.Configuration.CreatedByRestore && countPrecedingRevivals(registered)+1 < s.replica.Configuration().Generation
 	return (location.IsUnregistered(candidate, registered) || mayBeOlder) && s.isTentative(update.Key, registered)
 }
 
