@@ -35,9 +35,9 @@ type cluster struct {
 	t testing.TB
 	// rttStep makes the RTTs within an area differ.
 	rttStep time.Duration
-	// replicaCount is the setting of each node that starts from now on.
-	replicaCount           int
-	transferBytesPerSecond int
+	// replicaCount and maxReplicas are the settings of each node that starts from now on.
+	replicaCount, maxReplicas int
+	transferBytesPerSecond    int
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -73,7 +73,7 @@ func startSites(c *cluster, siteCount int, areaRTT time.Duration) *cluster {
 		},
 		NewProgram: func(_ *world.Node, env *host.Environment) world.Program {
 			return fabric.New(env, fabric.Config{
-				Overlay:   overlay.Config{Seeds: []string{"site0-0", "site4-0"}},
+				Overlay: overlay.Config{Seeds: []string{"site0-0", "site4-0"}}, MaxReplicas: c.maxReplicas,
 				Placement: placement.Config{Policy: baseline.Static{}}, ReplicaCount: c.replicaCount, TransferBytesPerSecond: c.transferBytesPerSecond,
 			})
 		},

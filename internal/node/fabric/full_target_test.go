@@ -39,3 +39,18 @@ func TestRepairAddsNoReplicaToADiskThatHasBecomeLow(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, symptom)
 }
+
+func TestHomeShardsSettleBesideANodeWithMaxReplicas(t *testing.T) {
+	c := newCluster(t)
+	node := c.listShardHolders(location.ShardKey(0))[0]
+	countReplicas := func() int { return getFabric(node).Engine().Statistics().StoredReplicas }
+	c.maxReplicas = countReplicas()
+	node.Crash()
+	node.Start()
+	c.RunFor(12 * time.Minute)
+	var symptom error
+	if settledCount := countReplicas(); c.RunUntil(6*time.Minute, func() bool { return countReplicas() != settledCount }) {
+		symptom = errors.New("the idle node still gains or loses home shards after 12 minutes")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
