@@ -185,7 +185,9 @@ test.each(["unloads", "crashes"])(
       { text: "payment", subject: "bob" },
       { text: "other", subject: "alice" },
     ]);
-    expect(await listWarnings(nextPage)).toEqual(end === "crashes" ? ["client_id_taken"] : []);
+    // Both the session and the client's background sender may try the queue.
+    const codes = [...new Set(await listWarnings(nextPage))];
+    expect(codes).toEqual(end === "crashes" ? ["client_id_taken"] : []);
   },
 );
 
