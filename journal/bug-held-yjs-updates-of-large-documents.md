@@ -9,9 +9,10 @@ Each connection also kept the partial history of its failed room in memory.
 
 **Fix.** A room that fails for memory before any client has received it frees its history. Such rooms load again one at a time, also during the replay after a restart.
 On separate processes, the replay then stored 12 of 12. Two runs without a restart stored 12 and 8, the latter on overloaded processors.
+A second model tester found that only one room loaded each second. Queued connections now poll every 200 ms, and one run with default settings stored 200 of 200.
 
 **Cost.** One such room delays the next for up to 5 s.
 
 **Open.** An update whose document has not loaded within its minute is still discarded. Extending the minute by the time in the queue has not been tried.
 
-**Tests.** `TestRoomsThatExceedTheBudgetFreeTheirHistoriesAndReloadOneAtATime`. `TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime` is expected to fail.
+**Tests.** `TestRoomsThatExceedTheBudgetFreeTheirHistoriesAndReloadOneAtATime` and `TestQueuedRoomsReloadFasterThanOnePerCheckInterval`. `TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime` is expected to fail.

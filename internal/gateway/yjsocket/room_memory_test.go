@@ -1,15 +1,19 @@
 package yjsocket
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
@@ -31,4 +35,28 @@ func TestRoomsThatExceedTheBudgetFreeTheirHistoriesAndReloadOneAtATime(t *testin
 	reloading = h.reacquireRoom(second)
 	require.NotNil(t, reloading)
 	h.releaseRoom(reloading)
+}
+
+func TestQueuedRoomsReloadFasterThanOnePerCheckInterval(t *testing.T) {
+	const roomCount = 30
+	h := New(Config{
+		Gate: capacitytest.NewLoop().Gate, Service: servicetest.New(t), Registerer: prometheus.NewRegistry(),
+		Limits: Limits{RetryTimeout: (roomCount - 5) * heldCheckInterval},
+	})
+	hasReloaded := make(chan bool, roomCount)
+	for index := range roomCount {
+		c := h.newConnection(fmt.Sprint(index))
+		c.room = newRoom(h, fmt.Sprint(index))
+		c.room.failure.Store(capacity.ErrNoMemory)
+		c.room.hasAbandonedLoad.Store(true)
+		s := newSequencer(c)
+		s.held, s.memory, s.timer = [][]byte{emptyUpdate}, h.config.Gate.NewReservation(admission.Edit), time.NewTimer(time.Hour)
+		go func() {
+			s.finish()
+			hasReloaded <- s.room != c.room
+		}()
+	}
+	for range roomCount {
+		require.True(t, <-hasReloaded)
+	}
 }

@@ -147,6 +147,8 @@ func (s *sequencer) retryHeld() {
 			if replacement := h.reacquireRoom(s.room); replacement != nil {
 				releaseReplacement()
 				s.room, releaseReplacement = replacement, func() { h.releaseRoom(replacement) }
+			} else {
+				delay = retryDelay // The queued connections poll together, so only one room would load in each delay.
 			}
 		}
 		select {
