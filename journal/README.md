@@ -201,6 +201,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A node with a full disk stayed down after space was freed](bug-full-disk-stays-full.md)
 - [A full document refused a deletion by PATCH](bug-full-document-refuses-patch-deletion.md)
 - [The library's own copies filled localStorage, and the next edit was lost](bug-full-local-storage.md)
+- [Home shards leave and rejoin a full node without end (open)](bug-full-node-exchanges-shards.md)
 - [A full Yjs document was closed for lack of memory, and its test allowed that](bug-full-yjs-document-memory-refusal.md)
 - [A failed write left a gap in the browser's store](bug-gap-after-failed-store-write.md)
 - [A session reported a real gap as an outage for ever](bug-gap-reported-as-outage.md)
