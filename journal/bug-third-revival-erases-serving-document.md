@@ -11,6 +11,16 @@ The newer document's disks returned and registered first, and the older one was 
 
 **Cost.** None in speed. In that case the newer document does not serve.
 
-**Not covered.** By reading, a tombstone or a restored group that predates two revivals still supersedes the serving document if it registers first. Neither was reproduced.
-
 **Test.** `TestReturnedNewerDocumentDoesNotEraseAServingOneAfterAThirdRevival` fails without the fix.
+
+## Open: a tombstone or a restored group
+
+**Symptom.** If the returning disks hold a tombstone or a restored group, the serving document still loses all three replicas when its nodes reach the home shard,
+with every acknowledged edit. A read then returns `deleted`, or the restored content. Both cases were reproduced in the simulator only.
+
+**Cause.** `replacesTentative` exempts both, so their higher generation prevails.
+
+**Idea for a fix.** None was tried. Let both yield too while their registration is tentative and predates two revivals. That must not undo a deletion or a restore
+that did replace the serving group. Where the records cannot show that, keep its replicas as unregistered, so that an operator can choose.
+
+**Test.** `TestReturnedTombstoneOrRestoreDoesNotEraseAServingDocument` is expected to fail.
