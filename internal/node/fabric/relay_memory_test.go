@@ -1,0 +1,44 @@
+package fabric_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+// journal/bug-relay-queues-exceed-memory.md
+func TestRelaysOfManyMovesStayWithinTheMemoryBudget(t *testing.T) {
+	const capacityBytes, documentCount, documentBytes = 16 << 20, 96, 1 << 20
+	c, _ := startTransferCluster(t, 1<<20, 0, 0)
+	sources, edit := c.Nodes()[:sitesPerArea*nodesPerSite], strings.Repeat("x", documentBytes)
+	for index := range documentCount {
+		require.Nil(t, c.Submit(sources[index%len(sources)], fmt.Sprint(index), newAppendRequest(newAppend(1, edit))).Error)
+	}
+	for _, node := range c.Nodes() {
+		node.Environment().Admission.SetMemory(capacityBytes, 0)
+	}
+	for index := range documentCount {
+		node := sources[index%len(sources)]
+		request := &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(targetSiteIndex)}}}
+		node.Do(func() { getFabric(node).Service().Submit(fmt.Sprint(index), request, func(*wire.Response) {}) })
+	}
+	peakBytes := 0
+	for deadline := c.Now() + 20*time.Second; c.Now() < deadline; c.RunFor(100 * time.Millisecond) {
+		for _, node := range c.getSiteNodes(targetSiteIndex) {
+			peakBytes = max(peakBytes, capacityBytes-node.Environment().Admission.GetFreeBytes(admission.Control))
+		}
+	}
+	require.NotZero(t, peakBytes)
+	var symptom error
+	if peakBytes > capacityBytes {
+		symptom = fmt.Errorf("a target reserved %d bytes with a capacity of %d", peakBytes, capacityBytes)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
