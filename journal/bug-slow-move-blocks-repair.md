@@ -12,7 +12,21 @@ A retry of the same move abandons nothing. A limit of three interruptions lets a
 Giving the move the priority of a repair was rejected, because it would still send three copies to the busiest site.
 
 **Cost.** The abandoned transfer is wasted unless the move starts again within a minute. An operator's move whose client has given up does not start again.
-A repair still waits for a move after three interruptions, and for one that an earlier owner started, whose transfers have a repair's priority.
+A repair still waits for a move after three interruptions.
 A drain or a change of `replicas` interrupts no move.
 
 **Tests.** `move_preemption_test.go` in `internal/node/fabric`.
+
+## Open: an inherited move
+
+**Found by** a model acting as an independent tester.
+
+**Symptom.** 16 documents of 30 MiB were moving when their owner was killed. They had two complete copies for 80 s, and for 34 s without the moves (CORE-3, LOAD-5).
+With four documents and `transfer_mbit = 10` at the target, it was 67 s against 12 s, although another node was idle. Each figure is from one run. Nothing was lost.
+
+**Cause.** `CanReplaceMove` needs the move's entry in `Migrator.moves`, which a new owner lacks. The inherited move has a repair's priority, but sends three streams, and ends with its slowest learner.
+
+**Idea for a fix.** None was tried. Record when an owner inherits a move, and let a repair abandon it 2 s later, as a deletion can, unless its voters have begun to change.
+An inherited repair must be told apart from it, or each failover would restart that repair.
+
+**Test.** `TestRepairPreemptsAnInheritedMove` is expected to fail.
