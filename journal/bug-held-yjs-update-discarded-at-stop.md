@@ -29,3 +29,4 @@ An append of the stopped process that commits during the replay leaves a second 
 **Tests.** `TestShutdownWaitsForAHeldChangeWhoseRoomWasReplaced`, those of `unstored_test.go` in `internal/gateway/yjsocket`, and `TestDamagedFileYieldsNoChangedYjsUpdate`.
 `TestStoppingNodeRetriesTheUpdateOfAClientThatHasLeft` runs the pause of 35 s on separate processes. It used to read the document once after the restart, and now polls for up to 25 s.
 `TestUpdateOfAClientThatHasLeftSurvivesAStopOnAFullDisk` is expected to fail. A write to the log can fail first there, which ends the node before it tries the file.
+So is `TestStopSavesTheUpdatesBehindAFullWindow`, which a second model tester found: a stop closes the socket without reading the messages that wait behind 32 MiB of unacknowledged updates. No fix was tried.

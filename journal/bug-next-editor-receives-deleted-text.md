@@ -33,6 +33,7 @@ reads again after the erasure, or after 3 s.
 - Such an open waits for a compaction and a second read. A reader beside an editor also waits at most 3 s.
   It was first refused meanwhile, which a second model tester saw last 25 s for 50 MB.
 - A new owner starts without editors, so the first open or read after a move or a failover can compact a document that is in use.
+  A client that is offline at that moment then downloads the whole document: 17 s for 2 MB at 1 Mbit/s. The owner could skip it if it knew that an editor has resumed.
 - A clean document whose earlier edits exceed the first page or 64 KiB is checked once by each node, for each period with editors.
 - An open parses up to 64 KiB of edits on the event loop.
 
