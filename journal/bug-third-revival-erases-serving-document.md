@@ -16,7 +16,9 @@ The newer document's disks returned and registered first, and the older one was 
 ## Open: a tombstone or a restored group
 
 **Symptom.** If the returning disks hold a tombstone or a restored group, the serving document still loses all three replicas when its nodes reach the home shard,
-with every acknowledged edit. A read then returns `deleted`, or the restored content. Both cases were reproduced in the simulator only.
+with every acknowledged edit. A read then returns `deleted`, or the restored content.
+A model acting as an independent tester showed both on real processes, in two runs each. With a tombstone, 22 and 13 of 27 documents answered `deleted`.
+With a restored group, all 27 lost both edits that they had acknowledged since their return.
 
 **Cause.** `replacesTentative` exempts both, so their higher generation prevails.
 
