@@ -252,6 +252,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An old tombstone hid a document of a later generation](bug-old-tombstone-hides-document.md)
 - [An older live document blocked the registration of a newer one, and both served](bug-older-document-blocks-registration.md)
 - [With Yjs before 13.6.9, a provider dropped received edits](bug-older-yjs-drops-updates.md)
+- [The only voter that reaches a quorum is not elected](bug-only-connected-voter-is-not-elected.md)
+- [The runbook returned the next original disk during a repair](bug-original-disks-returned-during-repair.md)
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
 - [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)
@@ -270,6 +272,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A refused HTTP append created its document](bug-refused-http-append-creates-document.md)
 - [A fenced or older snapshot changed a Yjs document](bug-refused-snapshot-changes-document.md)
 - [One refused stored edit ended every later session](bug-refused-stored-edit-ends-sessions.md)
+- [Moves from several owners take their target beyond its memory budget](bug-relay-queues-exceed-memory.md)
 - [Concurrent cold reads through a relay never finished](bug-relayed-read-collapse.md)
 - [Moves of recently read documents made their target refuse reads](bug-relays-retain-snapshots.md)
 - [A checkpoint of 6312968 was applied twice after the upgrade](bug-released-checkpoint-applied-twice.md)
@@ -284,6 +287,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A restarted idle node kept the space of deleted ranges](bug-restart-forgets-garbage.md)
 - [A deferral or a transfer restarted the deadline of a read](bug-restarted-deadline.md)
 - [An import that a late chunk had restarted could lack edits](bug-restarted-import-has-a-gap.md)
+- [A newer document whose nodes restart before a second revival loses its ID](bug-restarted-newer-document-loses-id.md)
 - [A restore into an empty document kept its history](bug-restore-into-empty-document.md)
 - [A repeated restore reported a changed document as verified](bug-restore-verifies-other-content.md)
 - [A restore never ended if its node owned a large document of the file](bug-restore-waits-for-own-memory.md)

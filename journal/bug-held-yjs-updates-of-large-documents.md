@@ -14,6 +14,7 @@ A second model tester found that only one room loaded each second. Queued connec
 **Cost.** One such room delays the next for up to 5 s.
 
 **Open.** An update whose document has not loaded within its minute is still discarded. Extending the minute by the time in the queue has not been tried.
+The queue loads five rooms a second, so a burst on 500 documents of 1.5 MB lost 36 and 117 updates. Waking the next connection would remove that limit.
 Rooms below 2 MiB neither free their history nor queue. With default settings, a burst on 1,000 documents of 330 KB lost 517 updates in one of three runs, and reached an RSS of up to 1,596 MiB
 in such runs. One run of 6312968 lost none.
 

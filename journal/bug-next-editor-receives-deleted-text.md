@@ -30,7 +30,7 @@ reads again after the erasure, or after 3 s.
 
 ## Cost
 
-- Such an open waits for a compaction and a second read. A reader beside an editor also waits at most 3 s.
+- Such an open waits for a compaction and a second read. A reader beside an editor waits at most 2 s. After 3 s, a third model tester always got 429 from the mailbox.
   It was first refused meanwhile, which a second model tester saw last 25 s for 50 MB.
 - A new owner starts without editors, so the first open or read after a move or a failover can compact a document that is in use.
   A client that is offline at that moment then downloads the whole document: 17 s for 2 MB at 1 Mbit/s. The owner could skip it if it knew that an editor has resumed.

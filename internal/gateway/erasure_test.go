@@ -17,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/serving/mailbox"
 )
 
 // storeYjsEdits leaves a Yjs document as a writer does whose node has crashed.
@@ -103,6 +104,13 @@ func TestEditorGetsNoLosingMapValue(t *testing.T) {
 
 func TestReadersBesideAnEditorAreServedWhileDeletedTextCannotBeErased(t *testing.T) {
 	f, _ := openEditorDuringErasure(t)
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetElapsed() >= mailbox.MaxWait {
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "a node's mailbox refuses this request"))
+		} else if request.GetSnapshot() == nil {
+			done(execute())
+		}
+	})
 	viewer := f.dialSocket()
 	viewer.sendMessages(`id: 1 open {document_id: "notes" client_id: "viewer"}`)
 	outcome, _ := f.sendRaw("GET /v1/docs/notes", "")

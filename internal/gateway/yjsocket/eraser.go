@@ -22,6 +22,8 @@ const (
 	erasureTimeout = service.RequestTimeout - time.Second
 	// editorErasureTimeout, from the receipt of an editor's first page, bounds the delay of its open.
 	editorErasureTimeout = 3 * time.Second
+	// sharedErasureTimeout bounds the wait of a reader beside an editor. The mailbox refuses a read after 3 s.
+	sharedErasureTimeout = 2 * time.Second
 	// slowErasureLifetime covers the delay before a refused reader retries.
 	slowErasureLifetime = time.Minute
 )
@@ -124,7 +126,7 @@ func (e *eraser) openEditor(options service.OpenOptions, listener service.Listen
 		}
 		version := getVersion(documentID, head)
 		go func() {
-			e.attemptErasure(version)
+			e.attemptErasure(version, editorErasureTimeout)
 			(<-opened).Resume()
 		}()
 		return false
@@ -134,13 +136,13 @@ func (e *eraser) openEditor(options service.OpenOptions, listener service.Listen
 	return session
 }
 
-// attemptErasure waits at most editorErasureTimeout for an erasure. The next open or read repeats a failed one.
-func (e *eraser) attemptErasure(version documentVersion) {
+// attemptErasure waits at most timeout for an erasure. The next open or read repeats a failed one.
+func (e *eraser) attemptErasure(version documentVersion, timeout time.Duration) {
 	results := make(chan *wire.Error, 1)
 	go func() { results <- e.eraseDeletedContent(version, time.Now()) }()
 	select {
 	case <-results:
-	case <-time.After(editorErasureTimeout):
+	case <-time.After(timeout):
 	}
 }
 
@@ -149,7 +151,7 @@ func (e *eraser) eraseForReader(version documentVersion, hasEditor bool, receive
 	if !hasEditor {
 		return e.eraseDeletedContent(version, receivedAt)
 	}
-	e.attemptErasure(version)
+	e.attemptErasure(version, sharedErasureTimeout)
 	return nil
 }
 
