@@ -26,6 +26,7 @@ reads again after the erasure, or after 3 s.
   whole document finds it, which would delay most opens.
 - An editor, or a reader beside one, that continues after a seq starts no erasure. A second model tester showed that it otherwise downloaded the whole document after
   each change of owner, which took 17 s for 2 MB. `TestResumedEditorGetsOnlyTheEditsThatItMissed` requires the short download, and expects the leak.
+- Without an editor, a read whose erasure ends after 3 to 4 s gets the retryable 429 from the mailbox instead of its page. No fix was tried.
 - An editor that connects before the owner has noticed the crash counts as concurrent with the last writer. The text stays until that editor leaves.
 
 ## Cost
