@@ -11,6 +11,8 @@ kernel accepted the request, and nginx applied the read timeout that WebSockets 
 **Fix.** `fetch` reports no upload progress, so a timeout in the library would end slow uploads. nginx can tell the two apart. It now ends a write
 if the node accepts no byte for 9 s, and passes a browser's preflight to the next node after 9 s.
 
+**Cost.** A write fails at a healthy node that accepts none of its bytes for 9 s, and its client must repeat it. This was not measured.
+
 **Still open.** A snapshot that fits in the socket buffers, about 8 MB, and Go's `CompactYjsDocument` still wait 150 s.
 
 **Attempt.** 4032dc6f ended such a snapshot's first attempt after 9 s of silence. A second model tester showed that three healthy checks of large Yjs documents

@@ -10,4 +10,6 @@ connections have no limit, so nothing bounded that memory (I10).
 **Fix.** It repeats the reservation before each wait. At first it discarded what that did not cover after 5 s, which broke YWS-3. It now
 [charges the rest to the budget regardless](bug-held-yjs-update-discarded-without-memory.md), which stops the admission of connections.
 
+**Cost.** Updates of closed connections take memory from new connections and requests, which get a retryable refusal sooner. This was not measured.
+
 **Tests.** `TestChangesOfClosedConnectionsExceedTheMemoryBudgetByAtMostOne` and `TestUnreservedChangeOfAClosedConnectionIsReservedOnceMemoryIsFree`.
