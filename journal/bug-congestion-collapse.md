@@ -23,10 +23,11 @@ instead of 1, with 17 false failovers. It would also break P5, so it was not kep
 ## The two observations
 
 - `bivane status` may stall edits for seconds. With 30,000 documents on three nodes and `status` in a loop, the slowest edit of 5 s took 56 and 104 ms, against 24 and 81 ms without it.
-  The stall did not appear. It was recorded with 20 million documents, and the census and the shard audit are still unpaced.
+  The stall did not appear. It was recorded with 20 million documents. The census and the shard audit run in slices of 64 records, between requests.
+  In `fabric.TestStatusOfManyDocumentsDoesNotStallEdits`, the slowest edit takes 21 ms during a status of 0.7 s, and 79 ms if the census is one slice.
 - One node stayed overloaded while `bad-day` was loaded. Loading those 30,000 documents with 100 clients left edits at 12 ms after 45 s, and after each simulated overload the backlog drains.
 
-Neither has a test, because neither could be reproduced on one machine.
+Neither could be reproduced on one machine. `TestEachLoadSlowsASiteWithoutACollapse` checks the return to normal after an overload.
 
 ## Test
 

@@ -12,5 +12,6 @@ A document with four voters counts as under-replicated before, during and after 
 
 **Cost.** The procedure takes longer: 18 s more in this case.
 
-**Test.** None is automated, because only the runbook changed. On real processes, all ten documents were writable afterwards in two runs with the added wait,
+**Test.** Only the runbook changed. `TestSafeToStopShowsTheEndOfARefillWhileAFailureDomainIsMissing` checks the signal that it now waits for.
+On real processes, all ten documents were writable afterwards in two runs with the added wait,
 and six were unavailable in a run of the same build without it.

@@ -16,7 +16,17 @@ suspected limit: it surveys 10,000 replicas and holds an election for a third of
 
 The last row does no background recovery, and still misses the bound. Both of the last two leave documents with two working voters
 for longer, so neither was adopted. What remains is one survey and one election for each document that the node owned. Skipping the survey would break I8, and
-a shared election for many groups is a new protocol. The misses of `power-loss-stored`, `stored-documents`, `destroy-and-restart` and `storm-collapse`
-were not examined again.
+a shared election for many groups is a new protocol.
+
+The other scenarios with recorded misses ran unchanged at 57600c33, on one host of 32 cores with `--disk emulated`. None had a violation or a false failover.
+
+| scenario | longest recovery |
+|---|---|
+| `power-loss-stored` | 7.2 s |
+| `destroy-and-restart`, whose `remove --lost` comes 7 s after the heal | 9.7 s |
+| `stored-documents` | 6.9 s |
+| `storm-collapse`, with its nodes on 3 cores | 4.7 and 5.1 s |
+
+This does not refute the misses on slower hosts. Their nodes ran out of CPU, as in the test below.
 
 `TestEveryStoredDocumentIsWritableSoonAfterARestart` in `harness/simulation` is expected to fail.
