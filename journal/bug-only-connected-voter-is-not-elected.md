@@ -1,6 +1,6 @@
 # The only voter that reaches a quorum is not elected
 
-**Found by** a model acting as an independent tester, on real processes. It is open, and release 6312968 has it too.
+**Found by** a model acting as an independent tester, on real processes. Release 6312968 has it too.
 
 **Symptom.** With `replicas = 5`, four voters run, and the link between two of them is cut. A third is `safe_to_stop`, because the fourth reaches both.
 After it stopped, 4 to 8 of 20 documents answered `unavailable` for over 20 s, also at the fourth voter. In a longer run, one still did after 90 s.
@@ -10,7 +10,11 @@ No edit was lost, and all served within 1.5 s after the link healed.
 `admitPreVote` prefers the higher rank, whether or not that replica can win. So the last owner withholds the pre-vote that the connected voter needs,
 and repeats its own, to which the connected voter yields.
 
-**Idea for a fix.** Let `admitPreVote` insist on its rank only if `HasReachableQuorum` holds. With that condition, the test's symptom disappears.
-It is not applied, and has not been tried in random simulations or on real processes.
+**Fix.** A pre-vote says whether its sender reaches a quorum (`lacks_quorum`). A pre-candidate that reaches one precedes one that does not, whatever their ranks.
+A voter that can win starts its own campaign when it gets such a pre-vote, instead of waiting for the sender's.
+Only letting the last owner yield passed the first test, but left 3 of 20 documents unavailable on real processes. With the whole fix, all 20 were written within 0.2 s.
 
-**Test.** `TestOnlyVoterThatReachesAQuorumIsElected` is expected to fail.
+**Cost.** One field in wire format 3. A candidate whose suspicion was wrong can get a rival, and so a second round of votes.
+Raft still elects no voter whose log is behind that of a voter which it needs, as a crash of the owner during an append can leave it.
+
+**Tests.** `TestOnlyVoterThatReachesAQuorumIsElected` and `TestOnlyVoterThatReachesAQuorumIsElectedWhileOthersCampaign`.

@@ -93,6 +93,7 @@ func (s *sender) transmitMessage(message *outgoingMessage) {
 		// The recipient passes this position to raft.Core.LearnCommit.
 		message.CommitTerm, message.Commit = r.Configuration().Term, r.Configuration().Index
 		message.Urgent = true
+		message.LacksQuorum = messageType == raftpb.MsgPreVote && !r.HasReachableQuorum()
 	} else {
 		message.Urgent = s.isWaitingFor(recipient)
 	}

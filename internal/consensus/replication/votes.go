@@ -70,7 +70,7 @@ func (v *votePolicy) handleVoteRequest(request *wire.RaftMessage) {
 	}
 	// A candidate that lacks only a new leader's first entry can still win. If that leader campaigned
 	// at once, the two could depose each other indefinitely.
-	if getLastPosition(request).IsBefore(r.log.Last()) && !wasLeading {
+	if (getLastPosition(request).IsBefore(r.log.Last()) || v.canWinInstead(request)) && !wasLeading {
 		r.election.stopAwaiting(request.From)
 		r.election.startAttempt()
 	} else {
@@ -93,7 +93,7 @@ func (v *votePolicy) admitPreVote(candidate *endpoint, request *wire.RaftMessage
 		r.signaler.checkLeader()
 		return false
 	case request.Term > r.Term() && r.core.Role() == raft.RolePreCandidate && !candidateLast.IsBefore(r.log.Last()):
-		if candidateLast == r.log.Last() && r.election.phase != electionIdle && v.hasHigherRank(request.From) {
+		if candidateLast == r.log.Last() && r.election.phase != electionIdle && v.hasPrecedence(request) {
 			// The other candidate may have missed this replica's request, for example while it recovered.
 			r.election.startPreVote()
 			return false
@@ -101,6 +101,20 @@ func (v *votePolicy) admitPreVote(candidate *endpoint, request *wire.RaftMessage
 		r.stepDown()
 	}
 	return true
+}
+
+// canWinInstead reports whether the sender of request reaches no quorum, while this replica does and can get its vote.
+func (v *votePolicy) canWinInstead(request *wire.RaftMessage) bool {
+	r := v.replica
+	return request.LacksQuorum && !r.log.Last().IsBefore(getLastPosition(request)) && !r.election.isUnableToWin()
+}
+
+// hasPrecedence decides between pre-candidates with equal logs: one that reaches a quorum goes first, and then the higher rank.
+func (v *votePolicy) hasPrecedence(request *wire.RaftMessage) bool {
+	if lacksQuorum := !v.replica.HasReachableQuorum(); lacksQuorum != request.LacksQuorum {
+		return request.LacksQuorum
+	}
+	return v.hasHigherRank(request.From)
 }
 
 // hasHigherRank reports whether this replica comes before otherID in the election order.

@@ -231,7 +231,9 @@ type RaftMessage struct {
 	Reject     bool     `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint uint64   `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	// An election or a request cannot finish without the receiver, so its recovery goes first (I8).
-	Urgent        bool `protobuf:"varint,14,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,14,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// On a pre-vote: the sender reaches too few voters to win, so no replica that can win waits for it.
+	LacksQuorum   bool `protobuf:"varint,15,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *RaftMessage) GetRejectHint() uint64 {
 func (x *RaftMessage) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *RaftMessage) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
 	}
 	return false
 }
@@ -1263,7 +1272,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12)\n" +
 	"\x10is_configuration\x18\x03 \x01(\bR\x0fisConfiguration\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xe0\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x83\x03\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1280,7 +1289,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x06reject\x18\v \x01(\bR\x06reject\x12\x1f\n" +
 	"\vreject_hint\x18\f \x01(\x04R\n" +
 	"rejectHint\x12\x16\n" +
-	"\x06urgent\x18\x0e \x01(\bR\x06urgent\"\xc4\x01\n" +
+	"\x06urgent\x18\x0e \x01(\bR\x06urgent\x12!\n" +
+	"\flacks_quorum\x18\x0f \x01(\bR\vlacksQuorum\"\xc4\x01\n" +
 	"\x06Signal\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.SignalKindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x12\n" +
