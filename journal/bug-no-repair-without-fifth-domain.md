@@ -9,14 +9,13 @@
 **Fix.** Such a document moves to four voters, and grows to five once a fifth failure domain takes replicas. Its quorum is still three.
 This happens only if it drops no voter that may return. The first version dropped one that was down. A second model tester showed that a full node then
 never rejoined, and that three of five sites could lose their quorum.
+A third model tester showed that a voter that was down then was not replaced by another node of its site. Such a voter may now be dropped if the failure domain of every survivor keeps one.
 
 **Cost.** Four voters tolerate only one failure, as the four that remained did.
 
 **Still open.** A document or home shard does not get an emptied replica back while the fifth failure domain is down and not removed. It then has three of five voters, and one more outage makes it unavailable.
 The return or the removal of that failure domain lets the repair run. Four voters were not tried for shards: `shardKeeper` expects three or five, and would never move a shard of four in a cluster that keeps four failure domains.
 
-After a removal, a voter that is down is also not replaced by another node of its site. Accepting four voters if each survivor's failure domain keeps one was not tried.
-
-**Tests.** `TestEmptyDiskIsRefilledWhileAFifthFailureDomainIsMissing` and `TestDocumentWithFourVotersIsRevivedAfterLosingTwo` fail without the fix.
+**Tests.** `TestEmptyDiskIsRefilledWhileAFifthFailureDomainIsMissing`, `TestDownVoterIsReplacedWithinItsSiteWhileAFifthFailureDomainIsMissing` and `TestDocumentWithFourVotersIsRevivedAfterLosingTwo` fail without the fix.
 `TestFiveVotersThatMayReturnAreNotReplacedByFour` checks its limit. `TestEmptyDiskIsRefilledWhileTheFifthFailureDomainIsDown` and `TestHomeShardIsRefilledWhileTheFifthFailureDomainIsDown` are expected to fail.
 On separate processes, both emptied nodes of the original case got all 60 documents back.

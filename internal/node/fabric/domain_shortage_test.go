@@ -78,6 +78,17 @@ func TestEmptyDiskIsRefilledWhileTheFifthFailureDomainIsDown(t *testing.T) {
 	knownbug.ExpectFailure(t, symptom)
 }
 
+func TestDownVoterIsReplacedWithinItsSiteWhileAFifthFailureDomainIsMissing(t *testing.T) {
+	c := startWithFifthSiteDown(t)
+	c.declareNodesLost(c.getSiteNodes(4))
+	for _, siteIndex := range []int{1, 2} {
+		c.findSiteHolder(siteIndex).Crash()
+		c.requireSettledVoters(4)
+	}
+	c.appendEdits(0, 2, "b")
+	require.Equal(t, []string{"a", "b"}, c.readEdits(3, 0))
+}
+
 func TestFiveVotersThatMayReturnAreNotReplacedByFour(t *testing.T) {
 	c := startWithFifthSiteDown(t)
 	c.findSiteHolder(1).Crash()

@@ -50,7 +50,7 @@ func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
 	// A group that cannot grow to its target must still be repaired.
 	if len(voters) < voterCount && (presentCount <= location.MinVoterCount || r.canShrink(replica, voters)) {
 		voterCount = location.MinVoterCount
-	} else if len(voters) < voterCount && len(voters) > len(kept) && r.keepsFaultTolerance(replica, len(voters)) {
+	} else if len(voters) < voterCount && len(voters) > len(kept) && r.keepsFaultTolerance(replica, voters) {
 		voterCount = len(voters)
 	}
 	if len(voters) < voterCount || len(kept) == presentCount && voterCount == presentCount {
@@ -101,17 +101,19 @@ func (r *Repairer) countRequiredVoters(key string, configuration *wire.Configura
 	return r.target.count
 }
 
-// keepsFaultTolerance reports whether voterCount voters give a document its present quorum size and
-// more replicas. A replica that is only down counts, because it may return.
-func (r *Repairer) keepsFaultTolerance(replica *replication.Replica, voterCount int) bool {
-	survivorCount := 0
+// keepsFaultTolerance reports whether voters give a document its present quorum size, and either more replicas or
+// one in each failure domain that has one now. A replica that is only down counts, because it may return.
+func (r *Repairer) keepsFaultTolerance(replica *replication.Replica, voters []*wire.Node) bool {
+	voterCount, survivorCount, keepsDomains := len(voters), 0, true
 	for _, member := range location.RankMembers(replica.Record()) {
 		if !replica.MemberStatus(member.ReplicaId).IsLost && !r.Membership.IsLost(member.Node) {
 			survivorCount++
+			isInDomain := func(voter *wire.Node) bool { return voter.FailureDomain == member.Node.FailureDomain }
+			keepsDomains = keepsDomains && slices.ContainsFunc(voters, isInDomain)
 		}
 	}
 	keepsQuorumSize := voterCount/2 >= location.CountVoters(replica.Configuration())/2
-	return !location.IsShardKey(replica.Key()) && keepsQuorumSize && voterCount > survivorCount
+	return !location.IsShardKey(replica.Key()) && keepsQuorumSize && (voterCount > survivorCount || keepsDomains)
 }
 
 // canShrink reports whether the group may continue with a smaller quorum. Only a home shard does, and only
