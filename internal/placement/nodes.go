@@ -25,8 +25,8 @@ func (p *Placer) removeStoppingSites(key string, sites []*overlay.Site) []*overl
 }
 
 // ChooseNodes extends chosen to count nodes in different failure domains, from the first of sites
-// that can host key. It returns fewer if too few can.
-func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.Node, count int) []*wire.Node {
+// that can host key. It returns fewer if too few can. The nodes of holders may be full.
+func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.Node, count int, holders ...*wire.Member) []*wire.Node {
 	position := location.Position(key)
 	for _, site := range sites {
 		if len(chosen) >= count {
@@ -35,7 +35,7 @@ func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.N
 		if slices.ContainsFunc(chosen, func(node *wire.Node) bool { return node.FailureDomain == site.FailureDomain() }) {
 			continue
 		}
-		if peer := p.overlay.HostPeer(site, position); peer != nil && peer.Node().FailureDomain == site.FailureDomain() {
+		if peer := p.overlay.HostPeer(site, position, holders...); peer != nil && peer.Node().FailureDomain == site.FailureDomain() {
 			chosen = append(chosen, peer.Node())
 		}
 	}
@@ -64,9 +64,10 @@ func NewDomainShortage(domainCount, voterCount int) error {
 
 // ChooseShardNodes returns the nodes of a home shard, from the sites clockwise of its position. It returns
 // none if fewer than location.MinShardVoterCount failure domains can host it. The first is the owner: the node
-// that is nearest to a quorum, or the one named ownerName unless that is clearly farther.
-func (p *Placer) ChooseShardNodes(shardKey string, successors []*overlay.Site, ownerName string) []*wire.Node {
-	nodes := p.ChooseNodes(shardKey, successors, nil, location.ShardVoterCount)
+// that is nearest to a quorum, or the one named ownerName unless that is clearly farther. A full node among holders keeps
+// its replica, because it would otherwise have room again, and get the shard back.
+func (p *Placer) ChooseShardNodes(shardKey string, successors []*overlay.Site, ownerName string, holders ...*wire.Member) []*wire.Node {
+	nodes := p.ChooseNodes(shardKey, successors, nil, location.ShardVoterCount, holders...)
 	if len(nodes) < location.MinShardVoterCount {
 		return nil
 	}

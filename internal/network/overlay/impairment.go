@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -79,15 +80,19 @@ func (s *Site) HasImpairedNode() bool { return s.hasImpairedNode }
 
 func (n *Node) isImpaired() bool { return n.Impairment != Impairment{} }
 
-// selectHost returns the node that takes a new replica of position, or nil.
-func (s *Site) selectHost(position uint64) *Node {
+// selectHost returns the node that takes a new replica of position, or nil. One of holders may be full.
+func (s *Site) selectHost(position uint64, holders ...*wire.Member) *Node {
+	canHost := func(node *Node) bool {
+		isOnNode := func(holder *wire.Member) bool { return holder.Node.Name == node.Node.Name }
+		return node.canHost() || node.canKeepReplica() && slices.ContainsFunc(holders, isOnNode)
+	}
 	isSound := func(node *Node) bool {
-		return node.Impairment.SyncDelay == 0 && !node.Impairment.IsUnstable && !node.isStopping() && node.canHost()
+		return node.Impairment.SyncDelay == 0 && !node.Impairment.IsUnstable && !node.isStopping() && canHost(node)
 	}
 	if node := s.selectNode(position, isSound); node != nil {
 		return node
 	}
-	return s.selectNode(position, (*Node).canHost)
+	return s.selectNode(position, canHost)
 }
 
 // HasUplinkDelay reports whether an impairment at either end inflates the round trips to site.

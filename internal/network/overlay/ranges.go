@@ -3,6 +3,7 @@ package overlay
 import (
 	"math/bits"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -42,9 +43,9 @@ func (o *Overlay) SuccessorPeer(position uint64) *link.Peer {
 }
 
 // HostPeer is RangePeer for a new replica: it skips nodes that are unavailable, draining or full, and
-// if possible those that are impaired or stopping.
-func (o *Overlay) HostPeer(site *Site, position uint64) *link.Peer {
-	host := o.getPeer(site.selectHost(position))
+// if possible those that are impaired or stopping. The nodes of holders have the replica already, so they may be full.
+func (o *Overlay) HostPeer(site *Site, position uint64, holders ...*wire.Member) *link.Peer {
+	host := o.getPeer(site.selectHost(position, holders...))
 	if suspected := site.selectNode(position, (*Node).isSuspected); host == nil && suspected != nil {
 		// The caller needs the site, so a background redial would be too slow.
 		o.getPeer(suspected).Probe()

@@ -28,9 +28,9 @@ func (n *Node) isSuspected() bool { return n.peer != nil && n.peer.IsSuspected()
 
 func (n *Node) isConnected() bool { return n.peer != nil && n.peer.IsConnected() && !n.isSuspected() }
 
-func (n *Node) canHost() bool {
-	return !n.Draining && !n.Full && (n.peer == nil || n.peer.IsAvailable())
-}
+func (n *Node) canHost() bool { return !n.Full && n.canKeepReplica() }
+
+func (n *Node) canKeepReplica() bool { return !n.Draining && (n.peer == nil || n.peer.IsAvailable()) }
 
 func (n *Node) isStopping() bool { return n.peer != nil && n.peer.IsStopping() }
 

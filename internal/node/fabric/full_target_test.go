@@ -52,5 +52,5 @@ func TestHomeShardsSettleBesideANodeWithMaxReplicas(t *testing.T) {
 	if settledCount := countReplicas(); c.RunUntil(6*time.Minute, func() bool { return countReplicas() != settledCount }) {
 		symptom = errors.New("the idle node still gains or loses home shards after 12 minutes")
 	}
-	knownbug.ExpectFailure(t, symptom)
+	require.NoError(t, symptom)
 }

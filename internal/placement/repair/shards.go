@@ -74,7 +74,7 @@ func (k *shardKeeper) reviewShard(replica *replication.Replica) {
 func (k *shardKeeper) moveToSuccessors(replica *replication.Replica, successors []*overlay.Site) bool {
 	r := k.repairer
 	members := replica.Configuration().Members
-	expected := r.Placer.ChooseShardNodes(replica.Key(), successors, r.Env.Self.Name)
+	expected := r.Placer.ChooseShardNodes(replica.Key(), successors, r.Env.Self.Name, members...)
 	isMisplaced := func(member *wire.Member) bool {
 		return !slices.ContainsFunc(expected, func(node *wire.Node) bool { return node.Name == member.Node.Name })
 	}
