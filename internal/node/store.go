@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/disk"
@@ -108,7 +109,7 @@ func (n *node) hasStoredReplicas() (found bool) {
 	return found
 }
 
-// checkDiskSpace makes the fabric refuse new replicas while the disk is low.
+// checkDiskSpace makes the fabric refuse new replicas while the disk is low, and those that would make it low.
 func (n *node) checkDiskSpace() {
 	usage, err := n.platform.FS.GetDiskUsage(n.config.DataDirectory)
 	if err != nil {
@@ -117,6 +118,6 @@ func (n *node) checkDiskSpace() {
 	}
 	n.metrics.diskFreeBytes.Set(float64(usage.AvailBytes))
 	n.metrics.diskSizeBytes.Set(float64(usage.TotalBytes))
-	isLow := float64(usage.AvailBytes) < min(lowDiskFraction*float64(usage.TotalBytes), lowDiskBytes)
-	n.loop.Post(func() { n.fabric.SetDiskLow(isLow) })
+	spareBytes := int64(min(usage.AvailBytes, math.MaxInt64)) - int64(min(lowDiskFraction*float64(usage.TotalBytes), lowDiskBytes))
+	n.loop.Post(func() { n.fabric.SetSpareDiskBytes(spareBytes) })
 }

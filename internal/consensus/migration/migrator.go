@@ -8,6 +8,7 @@ package migration
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -51,7 +52,7 @@ type Handler interface {
 	// CheckCapacity returns why this node takes no more replicas, or nil.
 	CheckCapacity() error
 	// IsDrainingOrFull reports whether this node refuses even the replicas that it has admitted.
-	IsDrainingOrFull(isRepair bool) bool
+	IsDrainingOrFull() bool
 	// IsSpilling reports whether this node leaves key to other sites.
 	IsSpilling(key string) bool
 	// ChooseFollowers returns count nodes to hold the other voters of a group that this node will
@@ -112,6 +113,9 @@ type Migrator struct {
 	statistics      Statistics
 	// retainedBytes is the most omitted content that the relays keep in memory.
 	retainedBytes int
+	// relayWindowBytes is the sum of the windows of the relays that have unacknowledged chunks.
+	relayWindowBytes int
+	disk             diskBudget
 }
 
 // move is a move that this node started as the owner.
@@ -127,6 +131,8 @@ type move struct {
 	useOffer func() bool
 	// hasRelayed is set once the move has started its one transfer through the target.
 	hasRelayed bool
+	// nextRepairAt paces the reservations of ReplaceMoveByRepair.
+	nextRepairAt time.Duration
 }
 
 // New returns an idle migrator.
@@ -138,7 +144,7 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 		moves: map[*replication.Replica]*move{}, outbound: map[*replication.Replica][]*sender{}, inbound: map[uint64]*receiver{},
 		waiters: map[*replication.Replica][]*host.Timer{}, inboundByKey: map[string]*receiver{}, relays: map[uint64]*relay{},
 		preemptorCounts: map[*replication.Replica]int{}, replacementCounts: map[*replication.Replica][admission.ClassCount]int{},
-		ingress: newThrottle(env, bytesPerSecond), egress: newThrottle(env, bytesPerSecond),
+		ingress: newThrottle(env, bytesPerSecond), egress: newThrottle(env, bytesPerSecond), disk: diskBudget{spareBytes: math.MaxInt64},
 	}
 }
 
@@ -186,15 +192,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 	})
 	m.moves[replica] = started
 	replica.Pin()
-	request := &wire.Reserve{
-		SizeBytes: replica.StateMachine().SizeBytes(), Priority: plan.Priority, Source: m.env.Self,
-		FollowerCount: uint32(plan.FollowerCount),
-	}
-	for _, member := range replica.Configuration().Members {
-		if status := replica.MemberStatus(member.ReplicaId); !status.IsLost && !status.IsDraining {
-			request.Holders = append(request.Holders, member.Node)
-		}
-	}
+	request := m.newReserveRequest(replica, plan)
 	proposeLearners := func(voters []*wire.Member, err error) {
 		if m.moves[replica] != started || started.isProposed {
 			return

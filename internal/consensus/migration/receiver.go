@@ -27,6 +27,8 @@ type receiver struct {
 	transferID uint64
 	chunkCount uint32
 	expiry     *host.Timer
+	// reservedBytes is the import's part of diskBudget.reservedBytes.
+	reservedBytes int64
 }
 
 // HandleChunk takes a chunk from an owner, or from the target of a move that relays it.
@@ -89,10 +91,18 @@ func (m *Migrator) receiveChunk(owner *link.Peer, key string, chunk *wire.Chunk,
 	})
 }
 
-func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) (*wire.ChunkAck, error) {
+// admitChunk reports whether chunk is for an existing replica, or for a new one that the node can still take.
+func (m *Migrator) admitChunk(key string, chunk *wire.Chunk) bool {
 	// A drain counts neither reservations nor imports, so it may already have reported this node as drained.
 	// A reservation holds no capacity either.
-	if m.handler.IsDrainingOrFull(chunk.Priority.GetRepair()) && m.engine.FindState(key) == nil {
+	if m.handler.IsDrainingOrFull() {
+		return m.engine.FindState(key) != nil
+	}
+	return chunk.StateBytes == 0 || m.engine.FindState(key) != nil || m.admitStateSize(key, chunk.StateBytes) == nil
+}
+
+func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) (*wire.ChunkAck, error) {
+	if !m.admitChunk(key, chunk) {
 		if unfinished := m.inboundByKey[key]; unfinished != nil {
 			m.discardImport(unfinished)
 		}
@@ -104,6 +114,7 @@ func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) (*
 			return nil, fmt.Errorf("%d inbound transfers are unfinished", maxInboundCount)
 		}
 		transfer = m.startReceiver(key, chunk.TransferId)
+		m.disk.reserveSpace(transfer, chunk.StateBytes)
 	}
 	if transfer == nil || chunk.Number > transfer.chunkCount {
 		return nil, fmt.Errorf("chunk %d is out of order", chunk.Number)
@@ -151,6 +162,7 @@ func (m *Migrator) discardImport(transfer *receiver) {
 
 func (m *Migrator) removeReceiver(transfer *receiver) {
 	transfer.expiry.Stop()
+	m.disk.releaseSpace(transfer)
 	delete(m.inbound, transfer.transferID)
 	delete(m.inboundByKey, transfer.key)
 }

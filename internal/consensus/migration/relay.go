@@ -15,6 +15,14 @@ import (
 // The relays of a node retain omitted content in at most 1/retainedCapacityDivisor of its memory budget.
 const retainedCapacityDivisor = 4
 
+// A relay starts if the windows of the active ones stay within the memory budget divided by one of these.
+// Large moves thus leave room for those that editors wait for, and both for documents of one chunk.
+const (
+	windowCapacityDivisor         = 8
+	optionalWindowCapacityDivisor = 5
+	smallWindowCapacityDivisor    = 4
+)
+
 // relay takes the one stream that the target of a move gets. For each chunk in turn, it restores the content
 // that the owner has omitted, stores the chunk, and passes it on to the target's followers, which are near it.
 // The chunk's acknowledgement covers all of them, so the owner's window bounds the queue. After a refusal, the
@@ -28,6 +36,8 @@ type relay struct {
 	expiry         *host.Timer
 	// retainedBytes is the relay's part of Migrator.retainedBytes.
 	retainedBytes int
+	// windowBytes bounds the unacknowledged backlog, and chargedBytes is the relay's part of Migrator.relayWindowBytes.
+	windowBytes, chargedBytes int
 	// queue holds the chunks that are not yet passed on. Work on the first is in progress.
 	queue []*wire.Chunk
 	// ack is the last that was sent, and callIDs are the latest calls for the chunks after it.
@@ -39,12 +49,17 @@ func (m *Migrator) relayChunk(owner *link.Peer, message *wire.Message) {
 	chunk := message.GetChunk()
 	r := m.relays[chunk.TransferId]
 	if r == nil {
+		windowBytes := int(min(cmp.Or(chunk.StateBytes, backlogWindowBytes), backlogWindowBytes))
+		if !m.canStartRelay(windowBytes, chunk.Priority) {
+			owner.Reply(message, newChunkAck(&wire.ChunkAck{Refusal: "there is no memory for another relay", IsRelayBusy: true}, nil))
+			return
+		}
 		retainedBytes := int(chunk.Relay.MaxRetainedBytes)
 		if !m.canRetainContent(retainedBytes) {
 			owner.Reply(message, newChunkAck(&wire.ChunkAck{Refusal: "there is no memory for the omitted content", IsOmissionRefused: true}, nil))
 			return
 		}
-		r = &relay{migrator: m, owner: owner, key: message.Key, transferID: chunk.TransferId, ack: &wire.ChunkAck{}}
+		r = &relay{migrator: m, owner: owner, key: message.Key, transferID: chunk.TransferId, ack: &wire.ChunkAck{}, windowBytes: windowBytes}
 		r.restoreContent, m.relays[r.transferID] = m.handler.NewContentRestorer(r.key), r
 		r.retainedBytes, m.retainedBytes = retainedBytes, m.retainedBytes+retainedBytes
 		r.expiry = m.env.Clock.NewTimer(func() { r.stopRelay(errors.New("the transfer has expired")) })
@@ -59,11 +74,29 @@ func (m *Migrator) relayChunk(owner *link.Peer, message *wire.Message) {
 		r.callIDs = append(r.callIDs, message.CallId)
 		r.stopRelay(fmt.Errorf("chunk %d is out of order", chunk.Number))
 	default:
+		r.setChargedBytes(r.windowBytes)
 		m.env.Admission.Reserve(getClass(chunk.Priority), chunk.SizeVT())
 		if r.queue, r.callIDs = append(r.queue, chunk), append(r.callIDs, message.CallId); len(r.queue) == 1 {
 			r.startChunk()
 		}
 	}
+}
+
+// canStartRelay reports whether a new relay may queue windowBytes. The sum is separate from the reservations of moves, which
+// include this node's own senders, so two nodes that send to each other cannot deadlock.
+func (m *Migrator) canStartRelay(windowBytes int, priority *wire.Priority) bool {
+	divisor := windowCapacityDivisor
+	if windowBytes <= chunkBytes {
+		divisor = smallWindowCapacityDivisor
+	} else if isOptional(priority) {
+		divisor = optionalWindowCapacityDivisor
+	}
+	return m.relayWindowBytes == 0 || m.relayWindowBytes+windowBytes <= m.env.Admission.GetCapacityBytes()/divisor
+}
+
+func (r *relay) setChargedBytes(sizeBytes int) {
+	r.migrator.relayWindowBytes += sizeBytes - r.chargedBytes
+	r.chargedBytes = sizeBytes
 }
 
 // canRetainContent reports whether a new relay may keep sizeBytes that the cache can evict. They are left to the budget's
@@ -89,7 +122,10 @@ func (r *relay) answerCalls(callCount int, refusal error) {
 	for _, callID := range r.callIDs[:callCount] {
 		r.owner.Reply(&wire.Message{CallId: callID}, newChunkAck(r.ack, refusal))
 	}
-	r.callIDs = r.callIDs[callCount:]
+	if r.callIDs = r.callIDs[callCount:]; len(r.callIDs) == 0 {
+		// An owner that is slow, or has abandoned its move, must not delay other moves.
+		r.setChargedBytes(0)
+	}
 }
 
 func (r *relay) startChunk() {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
@@ -56,6 +57,19 @@ func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve
 		})
 		request = withoutFollowers(request)
 	}
+}
+
+func (m *Migrator) newReserveRequest(replica *replication.Replica, plan Plan) *wire.Reserve {
+	request := &wire.Reserve{
+		SizeBytes: replica.StateMachine().SizeBytes(), Priority: plan.Priority, Source: m.env.Self,
+		FollowerCount: uint32(plan.FollowerCount),
+	}
+	for _, member := range replica.Configuration().Members {
+		if status := replica.MemberStatus(member.ReplicaId); !status.IsLost && !status.IsDraining {
+			request.Holders = append(request.Holders, member.Node)
+		}
+	}
+	return request
 }
 
 // isOptional reports whether a move only saves latency. Neither a repair nor an operator's move does.
@@ -109,6 +123,10 @@ func (m *Migrator) admitReplica(key string, request *wire.Reserve, done func(err
 		return
 	}
 	if err := m.handler.CheckCapacity(); err != nil || request.Source == nil {
+		done(err)
+		return
+	}
+	if err := m.admitStateSize(key, request.SizeBytes); err != nil {
 		done(err)
 		return
 	}

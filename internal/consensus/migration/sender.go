@@ -26,6 +26,11 @@ const (
 	chunkTimeout = 10 * time.Minute
 	// retransmitDelay keeps a connection that fails at once from being dialled in a loop.
 	retransmitDelay = 100 * time.Millisecond
+	// These bound the delay before a transfer that a busy relay has refused starts again.
+	minRelayRetryDelay = 100 * time.Millisecond
+	maxRelayRetryDelay = 2 * time.Second
+	// emptyChunkBytes is what the throttle charges for the first chunk of such a retry.
+	emptyChunkBytes = 1 << 10
 	// keepaliveInterval keeps a transfer from expiring at its receiver, however long a chunk takes.
 	keepaliveInterval = importLifetime / 4
 )
@@ -43,6 +48,8 @@ type sender struct {
 	relay *wire.Relay
 	// isOmissionRefused is set if the target has no memory for content from its cache.
 	isOmissionRefused bool
+	// relayRefusalCount is how often the target has had no memory for the relay.
+	relayRefusalCount int
 
 	// mayHaveCopy makes the first chunk empty. Its acknowledgement says which entries the member has retained.
 	mayHaveCopy bool
@@ -127,9 +134,12 @@ func (s *sender) sendKeepalive() {
 
 func (s *sender) isLive() bool { return s.export != nil && !s.export.HasBacklog() }
 
+// hasEmptyFirstChunk reports whether the transfer sends no state until the member has answered.
+func (s *sender) hasEmptyFirstChunk() bool { return s.mayHaveCopy || s.relayRefusalCount > 0 }
+
 func (s *sender) canReadChunk() bool {
 	isComplete := len(s.window) > 0 && s.window[len(s.window)-1].Header != nil
-	isProbing := s.mayHaveCopy && s.ackedCount == 0 && len(s.window) > 0
+	isProbing := s.hasEmptyFirstChunk() && s.ackedCount == 0 && len(s.window) > 0
 	return !isComplete && !isProbing && (s.windowBytes < backlogWindowBytes || s.isLive() && s.windowBytes < liveWindowBytes)
 }
 
@@ -143,6 +153,8 @@ func (s *sender) queueChunk() {
 	sizeBytes, isLive := chunkBytes, s.isLive()
 	if !isNew {
 		sizeBytes, isLive = s.window[len(s.calls)].SizeVT(), s.window[len(s.calls)].IsLive
+	} else if s.export == nil && s.relayRefusalCount > 0 {
+		sizeBytes = emptyChunkBytes
 	} else if s.export == nil {
 		sizeBytes = int(min(s.replica.StateMachine().SizeBytes(), chunkBytes))
 	}
@@ -192,7 +204,7 @@ func (m *Migrator) countSentChunk(chunk *wire.Chunk) {
 func (s *sender) readChunk() {
 	maxBytes := chunkBytes
 	if s.export == nil {
-		if s.mayHaveCopy {
+		if s.hasEmptyFirstChunk() {
 			maxBytes = 0
 		}
 		s.export = s.replica.NewExport(s.replicaID)
@@ -206,6 +218,9 @@ func (s *sender) readChunk() {
 	chunk, sizeBytes := s.export.ReadChunk(maxBytes)
 	chunk.Relay = s.relay
 	chunk.TransferId, chunk.Number, chunk.Priority = s.id, s.ackedCount+uint32(len(s.window)), s.priority
+	if chunk.Number == 0 {
+		chunk.StateBytes = s.replica.StateMachine().SizeBytes()
+	}
 	s.window, s.windowBytes = append(s.window, sizedChunk{chunk, sizeBytes}), s.windowBytes+sizeBytes
 	s.reserveMemory(s.windowBytes + s.export.CountBufferedBytes())
 }
@@ -222,7 +237,14 @@ func (s *sender) handleAck(reply *wire.Message, err error) {
 		s.cancelCalls(len(s.calls))
 		s.migrator.env.Clock.AfterFunc(retransmitDelay, s.queueChunk)
 	case ack.GetIsOmissionRefused() && s.ackedCount == 0:
-		s.restartWithoutOmission()
+		s.isOmissionRefused = true
+		s.resetTransfer()
+		s.queueChunk()
+	case ack.GetIsRelayBusy() && s.ackedCount == 0:
+		s.relayRefusalCount++
+		s.resetTransfer()
+		env := s.migrator.env
+		env.Clock.AfterFunc(env.DrawBackoff(minRelayRetryDelay, maxRelayRetryDelay, s.relayRefusalCount, 2), s.queueChunk)
 	case ack.GetIsDraining():
 		s.stopTransfer()
 		s.replica.HandleDrainRefusal(s.replicaID)
@@ -235,12 +257,11 @@ func (s *sender) handleAck(reply *wire.Message, err error) {
 	}
 }
 
-// restartWithoutOmission takes a new ID, because chunks with omissions may still be in flight.
-func (s *sender) restartWithoutOmission() {
+// resetTransfer takes a new ID, because chunks of the refused transfer may still be in flight.
+func (s *sender) resetTransfer() {
 	s.closeExport()
-	s.id, s.relay, s.isOmissionRefused = s.migrator.env.NewID(), &wire.Relay{Followers: s.relay.Followers}, true
+	s.id, s.relay = s.migrator.env.NewID(), &wire.Relay{Followers: s.relay.Followers}
 	s.export, s.window, s.windowBytes = nil, nil, 0
-	s.queueChunk()
 }
 
 // closeExport also cancels the calls of the export's chunks, and releases their memory.

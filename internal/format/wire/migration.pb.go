@@ -601,7 +601,9 @@ type Chunk struct {
 	SkippedIndex uint64 `protobuf:"varint,16,opt,name=skipped_index,json=skippedIndex,proto3" json:"skipped_index,omitempty"`
 	Relay        *Relay `protobuf:"bytes,10,opt,name=relay,proto3" json:"relay,omitempty"`
 	// The owner, if another node has relayed the chunk.
-	Source        *Node `protobuf:"bytes,11,opt,name=source,proto3" json:"source,omitempty"`
+	Source *Node `protobuf:"bytes,11,opt,name=source,proto3" json:"source,omitempty"`
+	// In the first chunk: the estimated size of the whole state, or 0 if the sender does not report it.
+	StateBytes    uint64 `protobuf:"varint,17,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +729,13 @@ func (x *Chunk) GetSource() *Node {
 	return nil
 }
 
+func (x *Chunk) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
 // ChunkAck answers a Chunk.
 type ChunkAck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -739,7 +748,9 @@ type ChunkAck struct {
 	// The refusal is for lack of memory for Relay.max_retained_bytes.
 	IsOmissionRefused bool `protobuf:"varint,4,opt,name=is_omission_refused,json=isOmissionRefused,proto3" json:"is_omission_refused,omitempty"`
 	// The receiver refuses a new replica because it is draining or full. A relay does not pass on this flag of a follower.
-	IsDraining    bool `protobuf:"varint,5,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsDraining bool `protobuf:"varint,5,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The refusal is for lack of memory for another relay. The sender may start the transfer again later.
+	IsRelayBusy   bool `protobuf:"varint,6,opt,name=is_relay_busy,json=isRelayBusy,proto3" json:"is_relay_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -809,6 +820,13 @@ func (x *ChunkAck) GetIsDraining() bool {
 	return false
 }
 
+func (x *ChunkAck) GetIsRelayBusy() bool {
+	if x != nil {
+		return x.IsRelayBusy
+	}
+	return false
+}
+
 var File_bivane_wire_v1_migration_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_migration_proto_rawDesc = "" +
@@ -862,7 +880,7 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\vfirst_index\x18\t \x01(\x04R\n" +
 	"firstIndex\x12'\n" +
 	"\x0fcontrol_indexes\x18\n" +
-	" \x03(\x04R\x0econtrolIndexes\"\x85\x04\n" +
+	" \x03(\x04R\x0econtrolIndexes\"\xa6\x04\n" +
 	"\x05Chunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x16\n" +
@@ -879,7 +897,9 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\rskipped_index\x18\x10 \x01(\x04R\fskippedIndex\x12+\n" +
 	"\x05relay\x18\n" +
 	" \x01(\v2\x15.bivane.wire.v1.RelayR\x05relay\x12,\n" +
-	"\x06source\x18\v \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\"\xb5\x01\n" +
+	"\x06source\x18\v \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\x12\x1f\n" +
+	"\vstate_bytes\x18\x11 \x01(\x04R\n" +
+	"stateBytes\"\xd9\x01\n" +
 	"\bChunkAck\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vchunk_count\x18\x02 \x01(\rR\n" +
@@ -888,7 +908,8 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12.\n" +
 	"\x13is_omission_refused\x18\x04 \x01(\bR\x11isOmissionRefused\x12\x1f\n" +
 	"\vis_draining\x18\x05 \x01(\bR\n" +
-	"isDrainingB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"isDraining\x12\"\n" +
+	"\ris_relay_busy\x18\x06 \x01(\bR\visRelayBusyB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_migration_proto_rawDescOnce sync.Once

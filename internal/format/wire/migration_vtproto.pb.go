@@ -215,6 +215,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.SkippedIndex = m.SkippedIndex
 	r.Relay = m.Relay.CloneVT()
 	r.Source = m.Source.CloneVT()
+	r.StateBytes = m.StateBytes
 	if rhs := m.Pairs; rhs != nil {
 		tmpContainer := make([]*KeyValue, len(rhs))
 		for k, v := range rhs {
@@ -243,6 +244,7 @@ func (m *ChunkAck) CloneVT() *ChunkAck {
 	r.LastIndex = m.LastIndex
 	r.IsOmissionRefused = m.IsOmissionRefused
 	r.IsDraining = m.IsDraining
+	r.IsRelayBusy = m.IsRelayBusy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -769,6 +771,13 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.SkippedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedIndex))
 		i--
@@ -907,6 +916,16 @@ func (m *ChunkAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRelayBusy {
+		i--
+		if m.IsRelayBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsDraining {
 		i--
@@ -1195,6 +1214,9 @@ func (m *Chunk) SizeVT() (n int) {
 	if m.SkippedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedIndex))
 	}
+	if m.StateBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1219,6 +1241,9 @@ func (m *ChunkAck) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsDraining {
+		n += 2
+	}
+	if m.IsRelayBusy {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2789,6 +2814,25 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateBytes", wireType)
+			}
+			m.StateBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2950,6 +2994,26 @@ func (m *ChunkAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDraining = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRelayBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRelayBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -179,7 +179,9 @@ func (f *Fabric) updateLocalState() {
 	f.overlay.SetFull(f.isFull())
 }
 
-func (f *Fabric) isFull() bool { return f.isDiskLow || f.hasMaxReplicas() }
+func (f *Fabric) isFull() bool {
+	return f.isDiskLow || f.hasMaxReplicas() || f.migrator.HasDiskShortage()
+}
 
 func (f *Fabric) hasMaxReplicas() bool {
 	return f.engine.Statistics().StoredReplicas >= f.config.MaxReplicas
@@ -205,6 +207,12 @@ func (f *Fabric) FetchClusterState(onReceived func()) {
 
 // SetDiskLow makes the node refuse new replicas while its disk is nearly full.
 func (f *Fabric) SetDiskLow(isLow bool) { f.isDiskLow = isLow }
+
+// SetSpareDiskBytes records the free space above the low-disk threshold. The disk is low if spareBytes is negative.
+func (f *Fabric) SetSpareDiskBytes(spareBytes int64) {
+	f.SetDiskLow(spareBytes < 0)
+	f.migrator.SetSpareDiskBytes(spareBytes)
+}
 
 // Initialize creates the cluster unless it exists.
 func (f *Fabric) Initialize(done func(error)) { f.initializer.Initialize(done) }

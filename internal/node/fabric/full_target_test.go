@@ -2,14 +2,16 @@ package fabric_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/location"
-	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
 func TestNodeThatFillsDuringATransferGetsNoReplica(t *testing.T) {
@@ -37,7 +39,50 @@ func TestRepairAddsNoReplicaToADiskThatHasBecomeLow(t *testing.T) {
 	if c.RunUntil(90*time.Second, func() bool { return slices.Contains(c.listHolders(), node) }) {
 		symptom = errors.New("the node with a low disk has installed a replica")
 	}
-	knownbug.ExpectFailure(t, symptom)
+	require.NoError(t, symptom)
+}
+
+func TestConcurrentRepairsUseOnlyTheSpareDiskSpace(t *testing.T) {
+	const documentCount, documentBytes, spareBytes = 96, 256 << 10, 1 << 20
+	c, _ := startTransferCluster(t, 256<<10, 1, 1)
+	owner, failedSiteIndex := c.Nodes()[0], c.GetSiteIndex(c.listRankedReplicas()[1])
+	for index := range documentCount {
+		require.Nil(t, c.Submit(owner, fmt.Sprint(index), newAppendRequest(newAppend(1, strings.Repeat("x", documentBytes)))).Error)
+	}
+	survivors := slices.Clone(c.Nodes())
+	survivors = slices.Delete(survivors, failedSiteIndex*nodesPerSite, (failedSiteIndex+1)*nodesPerSite)
+	countReplicas := func(nodes ...*world.Node) (count int) {
+		for _, node := range nodes {
+			for index := range documentCount {
+				if getFabric(node).Engine().FindState(location.DocumentKey(fmt.Sprint(index))) != nil {
+					count++
+				}
+			}
+		}
+		return count
+	}
+	initialCounts := map[*world.Node]int{}
+	runWithDiskSpace := func(initialBytes int64) {
+		for deadline := c.Now() + 3*time.Minute; c.Now() < deadline; c.RunFor(5 * time.Second) {
+			for _, node := range survivors {
+				remainingBytes := initialBytes - int64(countReplicas(node)-initialCounts[node])*documentBytes
+				require.Positive(t, remainingBytes, "transfers have made the disk of %s low", node.Self.Name)
+				node.Do(func() { getFabric(node).SetSpareDiskBytes(remainingBytes) })
+			}
+		}
+	}
+	c.RunFor(5 * time.Second)
+	for _, node := range c.getSiteNodes(failedSiteIndex) {
+		node.Crash()
+	}
+	for _, node := range survivors {
+		initialCounts[node] = countReplicas(node)
+	}
+	initialCount := countReplicas(survivors...)
+	runWithDiskSpace(spareBytes)
+	require.Greater(t, countReplicas(survivors...), initialCount, "no repair has finished")
+	runWithDiskSpace(1 << 30)
+	require.Equal(t, 3*documentCount, countReplicas(survivors...))
 }
 
 func TestHomeShardsSettleBesideANodeWithMaxReplicas(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 // journal/bug-slow-move-blocks-repair.md
@@ -40,5 +39,5 @@ func TestRepairPreemptsAnInheritedMove(t *testing.T) {
 		symptom = fmt.Errorf("the crashed owner was replaced after %v, expected at most %v", elapsed, repairTimeout)
 	}
 	c.requireEdits(edits)
-	knownbug.ExpectFailure(t, symptom)
+	require.NoError(t, symptom)
 }

@@ -39,14 +39,38 @@ func TestRepairPreemptsASlowMove(t *testing.T) {
 	c.requireEdits(edits)
 }
 
-func TestMoveFinishesAlthoughEveryRepairTimesOut(t *testing.T) {
-	c, edits := startTransferCluster(t, 64<<10, 3, 1<<20)
-	replicas := c.listRankedReplicas()
+func (c *cluster) dropRepairReservations() {
 	c.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
 		return !slices.ContainsFunc(frame.Messages, func(message *wire.Message) bool {
 			return message.Key == location.DocumentKey(documentID) && message.GetReserve().GetPriority().GetRepair()
 		})
 	}
+}
+
+func TestRepairPreemptsAMoveAfterThreeFailedRepairs(t *testing.T) {
+	c, edits := startTransferCluster(t, 64<<10, 6, 1<<20)
+	replicas := c.listRankedReplicas()
+	c.dropRepairReservations()
+	c.startDistantMove()
+	c.RunFor(time.Second)
+	replicas[1].Crash()
+	for deadline := c.Now() + 15*time.Minute; slices.Contains(c.listRankedReplicas(), replicas[1]); c.RunFor(time.Second) {
+		require.Less(t, c.Now(), deadline)
+		// Reservations arrive again once the fourth move has added its learners.
+		if int(c.getHeldConfiguration().NextReplicaId) > 1+len(replicas)+3*learnerCount {
+			c.OnSend = nil
+		}
+		c.startDistantMove()
+	}
+	require.Nil(t, c.OnSend)
+	require.False(t, c.hasMoved(), "the failed voter stayed until the end of the move")
+	c.requireEdits(edits)
+}
+
+func TestMoveFinishesAlthoughEveryRepairTimesOut(t *testing.T) {
+	c, edits := startTransferCluster(t, 64<<10, 3, 1<<20)
+	replicas := c.listRankedReplicas()
+	c.dropRepairReservations()
 	c.startDistantMove()
 	c.RunFor(time.Second)
 	replicas[1].Crash()

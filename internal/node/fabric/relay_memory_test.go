@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -40,5 +39,17 @@ func TestRelaysOfManyMovesStayWithinTheMemoryBudget(t *testing.T) {
 	if peakBytes > capacityBytes {
 		symptom = fmt.Errorf("a target reserved %d bytes with a capacity of %d", peakBytes, capacityBytes)
 	}
-	knownbug.ExpectFailure(t, symptom)
+	require.NoError(t, symptom)
+	require.True(t, c.RunUntil(3*time.Minute, func() bool {
+		completedCount := 0
+		for _, node := range sources {
+			completedCount += int(getFabric(node).Statistics().Migration.CompletedMoves)
+		}
+		return completedCount >= documentCount
+	}), "a move that waited for a relay has not finished")
+	sentBytes := 0
+	for _, node := range sources {
+		sentBytes += int(getFabric(node).Statistics().Migration.SentBytes)
+	}
+	require.Less(t, sentBytes, documentCount*documentBytes*5/4, "the owners did not send one stream for each move")
 }

@@ -182,10 +182,9 @@ func (w wiring) IsSpilling(key string) bool {
 	return w.overlay.LocalSite().IsSpilling(location.Position(key))
 }
 
-// IsDrainingOrFull implements migration.Handler. A low disk ends no repair: discarding
-// the concurrent ones would free its space, and they would all start again without end.
-func (w wiring) IsDrainingOrFull(isRepair bool) bool {
-	return w.overlay.LocalNode().Draining || w.hasMaxReplicas() || w.isDiskLow && !isRepair
+// IsDrainingOrFull implements migration.Handler.
+func (w wiring) IsDrainingOrFull() bool {
+	return w.overlay.LocalNode().Draining || w.hasMaxReplicas() || w.isDiskLow
 }
 
 // CheckCapacity implements migration.Handler.

@@ -220,14 +220,21 @@ func (r *Repairer) startQueued() {
 // shouldPreemptMove reports whether a slow move delays a possible replacement of a failed voter.
 func (r *Repairer) shouldPreemptMove(replica *replication.Replica) bool {
 	isFailedVoter := func(member *wire.Member) bool { return location.IsVoter(member) && r.hasFailed(replica, member) }
-	return r.Migrator.CanReplaceMove(replica, admission.Repair) && slices.ContainsFunc(replica.Configuration().Members, isFailedVoter) &&
-		r.chooseVoters(replica) != nil
+	canReplace := r.Migrator.CanReplaceMove(replica, admission.Repair) || r.Migrator.CanReplaceInheritedMove(replica) && r.removesHealthyVoter(replica)
+	return canReplace && slices.ContainsFunc(replica.Configuration().Members, isFailedVoter) && r.chooseVoters(replica) != nil
+}
+
+// removesHealthyVoter distinguishes an inherited move from an inherited repair, which a failover must not restart.
+func (r *Repairer) removesHealthyVoter(replica *replication.Replica) bool {
+	return slices.ContainsFunc(replica.Configuration().Members, func(member *wire.Member) bool {
+		return member.Leaving && r.Links.GetPeer(member.Node).IsAvailable() && !r.needsReplacement(replica, member)
+	})
 }
 
 // preemptMove holds one of the maxActiveCount slots until the repair can start.
 func (r *Repairer) preemptMove(replica *replication.Replica) {
 	r.activeCount++
-	r.Migrator.ReplaceMove(replica, admission.Repair, func() {
+	r.Migrator.ReplaceMoveByRepair(replica, r.chooseVoters(replica), func() {
 		r.activeCount--
 		r.startRepair(replica)
 		r.startQueued()
