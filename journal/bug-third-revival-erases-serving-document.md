@@ -7,22 +7,35 @@ The newer document's disks returned and registered first, and the older one was 
 
 **Cause.** A [tentative registration](bug-stale-replica-suspends-intact-document.md) never yielded to a lower generation.
 
-**Fix.** It yields to a replica that is not recovering, if its generation predates two revivals and is not that of a restore. The newer document's replicas are then kept.
+**Fix.** It yields to a replica that is not recovering, if its generation predates two revivals. The newer document's replicas are then kept.
 
 **Cost.** None in speed. In that case the newer document does not serve.
 
 **Test.** `TestReturnedNewerDocumentDoesNotEraseAServingOneAfterAThirdRevival` fails without the fix.
 
-## Open: a tombstone or a restored group
+## A tombstone or a restored group
 
 **Symptom.** If the returning disks hold a tombstone or a restored group, the serving document still loses all three replicas when its nodes reach the home shard,
 with every acknowledged edit. A read then returns `deleted`, or the restored content.
 A model acting as an independent tester showed both on real processes, in two runs each. With a tombstone, 22 and 13 of 27 documents answered `deleted`.
 With a restored group, all 27 lost both edits that they had acknowledged since their return.
 
-**Cause.** `replacesTentative` exempts both, so their higher generation prevails.
+**Cause.** `replacesTentative` exempted both, and any record of a higher generation erased a replica of another group.
+The shard also took every restore for the replacement of a lost group. A restore into a free ID therefore erased a registered, serving document after only two revivals.
 
-**Idea for a fix.** None was tried. Let both yield too while their registration is tentative and predates two revivals. That must not undo a deletion or a restore
-that did replace the serving group. Where the records cannot show that, keep its replicas as unregistered, so that an operator can choose.
+**Fix.**
 
-**Test.** `TestReturnedTombstoneOrRestoreDoesNotEraseAServingDocument` is expected to fail.
+- A restore lists the lost groups in `replaced_group_ids`, and replaces only their registrations.
+- A regained tombstone is tentative. It yields as a live group does, and so does a restored group that does not name the serving one.
+- `permitsErasure` requires a record to name the replica's group, as its own or as a replaced one. The exception is a replica that cannot have served since the record's generation was issued:
+  its node knows of no later revival, or knew of none at its start and has not recovered the replica since. Any other replica is kept as unregistered.
+  The exception keeps two documented results: a deletion erases every group of its ID, and a document that is created again erases the one whose disks were away.
+
+**Cost.** 8 bytes in the record for each restore of a lost document. More replicas are kept, and [block a drain](bug-unregistered-replica-blocks-drain.md): those whose node restarts between learning of a revival
+and reading the shard, and unregistered ones whose node was down from before the ID's deletion until after another revival. A deletion that a revival missed does not apply to an older document that has served since.
+
+**Still open.** If all of the serving document's nodes also restart before they reach the revived shard, nothing proves that it has served. Its replicas are kept, but the ID has the tombstone or the newer group,
+and no command registers the older one. A fix needs a stored mark in each replica that serves after a revival, and was not tried. A restore by 6312968 names no group, so it still replaces the registration of any lower generation.
+
+**Tests.** `TestReturnedTombstoneOrRestoreDoesNotEraseAServingDocument`, `TestReturnedTombstoneOrRestoreDoesNotReplaceARegisteredDocument` and
+`TestReturnedTombstoneOrRestoreDoesNotEraseARestartedDocument` fail without the fix. The last one's read is expected to fail.

@@ -20,13 +20,17 @@ const (
 // quorum, so it needs no forgotten replica of its own.
 type lossSearch struct {
 	*Directory
-	endKey string
+	afterKey, endKey string
 	// queue holds the next page of each shard that is neither finished nor being read.
 	queue           []shardPage
 	unfinishedCount int
 }
 
-type shardPage struct{ shardKey, afterKey string }
+type shardPage struct {
+	shardKey, afterKey string
+	// isIncomplete is set if an earlier page may have lacked documents that nodes register again after a revival.
+	isIncomplete bool
+}
 
 // FindForgottenReplicas has the engine quarantine the replicas whose catalog entries were damaged, if there
 // are any. shardIndexes is nil unless only some home shards exist.
@@ -35,10 +39,10 @@ func (d *Directory) FindForgottenReplicas(shardIndexes []int) {
 	if !hasDamage {
 		return
 	}
-	s := &lossSearch{Directory: d, endKey: endKey}
+	s := &lossSearch{Directory: d, afterKey: afterKey, endKey: endKey}
 	for index := range location.ShardCount {
 		if shardIndexes == nil || slices.Contains(shardIndexes, index) {
-			s.queue = append(s.queue, shardPage{location.ShardKey(index), afterKey})
+			s.queue = append(s.queue, shardPage{shardKey: location.ShardKey(index), afterKey: afterKey})
 		}
 	}
 	s.unfinishedCount = len(s.queue)
@@ -56,13 +60,16 @@ func (s *lossSearch) readNextPage() {
 	request := &wire.Request{Operation: &wire.Request_ShardList{ShardList: &wire.ShardList{AfterKey: page.afterKey}}}
 	s.router.Submit(page.shardKey, request, func(response *wire.Response, _ *link.Peer) {
 		if response.Error != nil {
-			s.queue = append(s.queue, page)
-			s.env.Clock.AfterFunc(lossSearchRetryDelay, s.readNextPage)
+			s.retryPage(page)
 			return
 		}
 		s.handleListing(page, response.Listing)
-		s.env.Admission.Defer(admission.Repair, time.Millisecond, s.readNextPage)
 	})
+}
+
+func (s *lossSearch) retryPage(page shardPage) {
+	s.queue = append(s.queue, page)
+	s.env.Clock.AfterFunc(lossSearchRetryDelay, s.readNextPage)
 }
 
 func (s *lossSearch) handleListing(page shardPage, listing *wire.ShardListing) {
@@ -71,9 +78,17 @@ func (s *lossSearch) handleListing(page shardPage, listing *wire.ShardListing) {
 			s.engine.QuarantineIfForgotten(listed.Key, listed.Record)
 		}
 	}
-	if listing.More && page.afterKey < s.endKey {
+	page.isIncomplete = page.isIncomplete || listing.IsIncomplete
+	switch {
+	case listing.More && page.afterKey < s.endKey:
 		s.queue = append(s.queue, page)
-	} else if s.unfinishedCount--; s.unfinishedCount == 0 {
-		s.engine.EndSearchForForgotten()
+	case page.isIncomplete:
+		s.retryPage(shardPage{shardKey: page.shardKey, afterKey: s.afterKey})
+		return
+	default:
+		if s.unfinishedCount--; s.unfinishedCount == 0 {
+			s.engine.EndSearchForForgotten()
+		}
 	}
+	s.env.Admission.Defer(admission.Repair, time.Millisecond, s.readNextPage)
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -9,6 +10,9 @@ const (
 	// RevivalKeyPrefix and a home shard's key name the cluster entry whose version is the shard's generation.
 	// A shard that has never been revived has no entry.
 	RevivalKeyPrefix = "revival/"
+	// RevivedRecordKeyPrefix and a home shard's key name the cluster entry whose version is the shard's generation,
+	// and whose value is a committed record of that generation.
+	RevivedRecordKeyPrefix = "revived-record/"
 	// ReregistrationComplete is the value of a revival entry once some node has found that all have registered their documents again.
 	ReregistrationComplete = "1"
 	// generationsPerRevival exceeds the revivals and restores of any one document.
@@ -41,7 +45,31 @@ func (d *Directory) GetMinGeneration(key string) uint64 {
 }
 
 func computeMinGeneration(revival *wire.ClusterEntry) uint64 {
-	return max(revival.Version*generationsPerRevival, firstReleaseGeneration)
+	return max(revival.GetVersion()*generationsPerRevival, firstReleaseGeneration)
+}
+
+// getIssuedGeneration returns the generation of configuration. It adds 1 for a tombstone, because an owner
+// deletes a document that predates a revival with the generation below that revival's minimum.
+func getIssuedGeneration(configuration *wire.Configuration) uint64 {
+	if configuration.Deleted {
+		return configuration.Generation + 1
+	}
+	return configuration.Generation
+}
+
+// MayHaveServedAfter reports whether this node's replica of key may have served after a revival of the home shard that followed
+// the generation of other. A node stores a revival before the revived shard answers it, so a replica that
+// isInactiveSinceBoot has served after none that the node has learned of in this boot.
+func (d *Directory) MayHaveServedAfter(key string, other *wire.Configuration, isInactiveSinceBoot bool) bool {
+	if !d.HasRevivedHomeShard(key) {
+		return false
+	}
+	revival := d.findRevival(key)
+	if isInactiveSinceBoot {
+		// A missing entry counts as version 0, because an earlier release may have stored none.
+		revival = d.revivalsAtBoot[revival.Key]
+	}
+	return getIssuedGeneration(other) < computeMinGeneration(revival)
 }
 
 // GetNextGeneration returns the generation for a revival, restore or deletion of the group without a quorum whose last record is newest.
@@ -52,7 +80,16 @@ func (d *Directory) GetNextGeneration(key string, newest *wire.Record) uint64 {
 // MayHaveUnregisteredSuccessor reports whether the generation of record precedes two revivals of its home shard. Its ID
 // may have been created again between them, which the shard does not register over a live record.
 func (d *Directory) MayHaveUnregisteredSuccessor(key string, record *wire.Record) bool {
-	return record.Configuration.Generation+generationsPerRevival < d.GetMinGeneration(key)
+	generation := record.Configuration.Generation
+	return generation+generationsPerRevival < d.GetMinGeneration(key) ||
+		generation < firstReleaseGeneration && d.HasRevivedHomeShard(key) && d.hasUncountedRevival(key)
+}
+
+// hasUncountedRevival reports whether a revival of disk format 2 preceded the last one of key's home shard. Each
+// revival leaves a gap in the replica IDs, and only later formats also raise the generation.
+func (d *Directory) hasUncountedRevival(key string) bool {
+	entry := d.links.State().GetEntry(RevivedRecordKeyPrefix + location.HomeShardKey(key))
+	return entry != nil && disk.Decode[wire.Record](entry.Value).Configuration.NextReplicaId/location.ReplicaIDGap > entry.Version
 }
 
 // countPrecedingRevivals returns how often the home shard had been revived when the generation of record was issued.
@@ -109,6 +146,7 @@ func (d *Directory) removeSupersededReplicas(stored []*wire.KeyedRecord, done fu
 		items = append(items, location.NewKnownConfiguration(group.Key, group.Record.Configuration))
 	}
 	d.readBatch(items, func(records []*wire.KeyedRecord, failure *wire.Error) {
+		var successors []*wire.KeyedRecord
 		for index, registered := range records {
 			if registered.Record != nil {
 				d.engine.HandleRemoval(items[index].Key, registered.Record)
@@ -116,8 +154,23 @@ func (d *Directory) removeSupersededReplicas(stored []*wire.KeyedRecord, done fu
 			// A recovering replica reads the shard again, and may then replace a tentative registration.
 			if !stored[index].IsTentative {
 				d.suspendUnregistered(items[index], registered.Record)
+			} else if d.isAwaitingSuccessor(stored[index], registered.Record) {
+				successors = append(successors, &wire.KeyedRecord{Key: stored[index].Key, Record: stored[index].Record})
 			}
 		}
-		done(failure)
+		if len(successors) == 0 {
+			done(failure)
+			return
+		}
+		// These updates must commit before the scan ends, because an older group confirms its registration once all scans have.
+		d.writeHomeShard(successors[0].Key, &wire.ShardCommand{Updates: successors}, func(_ *wire.Record, failure *wire.Error) { done(failure) })
 	})
+}
+
+// isAwaitingSuccessor reports whether the replica of stored awaits the other nodes' registrations, and its group
+// was created after the live group of registered, which may be nil, last served before the revival.
+func (d *Directory) isAwaitingSuccessor(stored *wire.KeyedRecord, registered *wire.Record) bool {
+	return location.IsUnregistered(stored.Record.Configuration, registered) && !registered.Configuration.Deleted &&
+		isSeparatedByRevival(registered, stored.Record) && !d.MayHaveUnregisteredSuccessor(stored.Key, stored.Record) &&
+		d.awaitsReregistration(stored.Key)
 }

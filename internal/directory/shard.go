@@ -203,10 +203,12 @@ func (s *Shard) applyUpdate(update *wire.KeyedRecord) {
 	if isMissed || isUpdateOf(update.Record, known) {
 		s.storeRecord(update, known)
 	}
+	// A tombstone is no evidence that its group has served since the revival.
+	isTentative := update.IsTentative || update.Record.Configuration.Deleted
 	switch name := reregisteredPrefix + update.Key; {
-	case isMissed && update.IsTentative:
+	case isMissed && isTentative:
 		s.replica.Values().Set(name, binary.AppendUvarint(nil, update.Record.Configuration.GroupId))
-	case isMissed || !update.IsTentative && s.isTentative(update.Key, update.Record):
+	case isMissed || !isTentative && s.isTentative(update.Key, update.Record):
 		s.replica.Values().Set(name, nil)
 	}
 }
@@ -215,11 +217,25 @@ func (s *Shard) applyUpdate(update *wire.KeyedRecord) {
 // yields only if it predates two revivals, between which the other group may have served. Its replicas are then kept.
 func (s *Shard) replacesTentative(update *wire.KeyedRecord, registered *wire.Record) bool {
 	candidate := update.Record.Configuration
-	if update.IsTentative || registered == nil || isSameGroup(update.Record, registered) || candidate.Deleted || registered.Configuration.Deleted {
+	if update.IsTentative || registered == nil || isSameGroup(update.Record, registered) || candidate.Deleted {
 		return false
 	}
-	mayBeOlder := !registered.Configuration.CreatedByRestore && countPrecedingRevivals(registered)+1 < s.replica.Configuration().Generation
-	return (location.IsUnregistered(candidate, registered) || mayBeOlder) && s.isTentative(update.Key, registered)
+	yields := !registered.Configuration.Deleted
+	if !location.IsUnregistered(candidate, registered) {
+		yields = !isRestoreOf(registered, update.Record) &&
+			getIssuedGeneration(registered.Configuration)/generationsPerRevival+1 < s.replica.Configuration().Generation
+	}
+	return yields && s.isTentative(update.Key, registered)
+}
+
+// isRestoreOf reports whether a restore has replaced the group of lost with that of record. A restore into a free ID has replaced none.
+func isRestoreOf(record, lost *wire.Record) bool {
+	restored := record.Configuration
+	if len(restored.ReplacedGroupIds) == 0 && restored.Generation < firstReleaseGeneration {
+		// Release 6312968 did not name the lost group.
+		return restored.CreatedByRestore && restored.Generation > lost.Configuration.Generation
+	}
+	return location.HasReplacedGroup(restored, lost.Configuration)
 }
 
 func (s *Shard) isTentative(key string, record *wire.Record) bool {
@@ -248,7 +264,7 @@ func isMissedRegistration(record, registered *wire.Record) bool {
 		return isSeparatedByRevival(registered, record)
 	default:
 		// A restore replaces a lost group. Any other registered group may have acknowledged edits since the last revival.
-		return record.Configuration.CreatedByRestore && record.Configuration.Generation > registered.Configuration.Generation
+		return isRestoreOf(record, registered)
 	}
 }
 

@@ -42,7 +42,7 @@ func (e *Engine) replaceForwardingPointer(key string, pointer, record *wire.Reco
 // conflicts with that group and the home shard has registered it as live.
 func (e *Engine) resolveGroupConflict(key string, refused *wire.Record) {
 	own, earlier := e.FindState(key).GetRecord().GetConfiguration(), e.readForwardingPointer(key)
-	if !isConflictingGroup(earlier, refused) && !location.IsUnregistered(own, refused) {
+	if !isConflictingGroup(earlier, refused) && !e.hasConflictingReplica(key, refused) {
 		return
 	}
 	e.handler.ReadHomeShard(key, func(registered *wire.Record, _ *wire.Error) {

@@ -17,8 +17,8 @@ const (
 	registrationCheckBatchSize = 128
 )
 
-// unregisteredReplicas holds the replicas whose home shard has registered another group for their key, without a generation
-// that supersedes them. That follows a revival of the shard, and both groups may have acknowledged edits.
+// unregisteredReplicas holds the replicas whose home shard has registered another group for their key, without proof
+// that it supersedes them. That follows a revival of the shard, and both groups may have acknowledged edits.
 //
 // Such a replica is absent from the catalog, so it neither votes nor serves, and the node can hold a replica of the registered
 // group. It answers queries as a recovering replica does, and becomes one if the shard registers its group.
@@ -51,11 +51,18 @@ func (u *unregisteredReplicas) trackReplica(key string, state *wire.ReplicaState
 	u.checkTimer.RunWithin(registrationCheckInterval)
 }
 
+// hasConflictingReplica reports whether the catalog has a replica of key in another group than that of record, which record does not erase.
+func (e *Engine) hasConflictingReplica(key string, record *wire.Record) bool {
+	state := e.FindState(key)
+	return state != nil && state.Record.Configuration.GroupId != record.Configuration.GroupId &&
+		!e.permitsErasure(key, record.Configuration, state, e.IsRecovering(state))
+}
+
 // SuspendUnregistered takes the replica of key out of the catalog and keeps its data, if it belongs to groupID and registered
 // is of another group that does not supersede it. The read of registered must have started after the group groupID did.
 func (e *Engine) SuspendUnregistered(key string, groupID uint64, registered *wire.Record) {
 	state := e.FindState(key)
-	if state == nil || state.Record.Configuration.GroupId != groupID || !location.IsUnregistered(state.Record.Configuration, registered) {
+	if !e.hasConflictingReplica(key, registered) || state.Record.Configuration.GroupId != groupID {
 		return
 	}
 	e.env.Logger.Warn("suspended a replica because its home shard has registered another document with its ID",
@@ -163,7 +170,7 @@ func (u *unregisteredReplicas) removeState(key string, state *wire.ReplicaState)
 // group erases none, because an operator who revives or restores that group has not chosen to discard this one.
 func (u *unregisteredReplicas) eraseExcluded(key string, record *wire.Record) {
 	for _, state := range u.states[key] {
-		if configuration := record.GetConfiguration(); excludesReplica(configuration, state) &&
+		if configuration := record.GetConfiguration(); u.engine.permitsErasure(key, configuration, state, false) &&
 			(configuration.Deleted || configuration.GroupId == state.Record.Configuration.GroupId) {
 			u.removeState(key, state)
 			u.engine.env.Disk.EraseRange(storageID(state.StorageId).getBounds())

@@ -1,6 +1,10 @@
 package location
 
-import "github.com/bivane/fabric/internal/format/wire"
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
 
 const (
 	// ReplicaIDGap separates the replica IDs of two generations. The lost replicas were a quorum, so
@@ -22,6 +26,9 @@ func NewReplacement(groupID uint64, members []*wire.Member, lost *wire.Record, g
 	configuration, idOffset := record.Configuration, lost.GetConfiguration().GetNextReplicaId()+ReplicaIDGap
 	configuration.Generation = generation
 	configuration.FormerOwners = lost.GetConfiguration().GetFormerOwners()
+	if lost != nil {
+		configuration.ReplacedGroupIds = append(slices.Clone(lost.Configuration.ReplacedGroupIds), lost.Configuration.GroupId)
+	}
 	configuration.NextReplicaId += idOffset
 	for _, member := range configuration.Members {
 		member.ReplicaId += idOffset
@@ -29,6 +36,11 @@ func NewReplacement(groupID uint64, members []*wire.Member, lost *wire.Record, g
 	record.OwnerId += idOffset
 	record.Epoch = GetFirstEpoch(configuration)
 	return record
+}
+
+// HasReplacedGroup reports whether configuration names the group of lost as replaced by a restore, and no revival of that group followed.
+func HasReplacedGroup(configuration, lost *wire.Configuration) bool {
+	return configuration.GetGeneration() > lost.Generation && slices.Contains(configuration.ReplacedGroupIds, lost.GroupId)
 }
 
 // NewTombstone returns the record that deletes a lost document, whose newest record is lost.

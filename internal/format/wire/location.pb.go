@@ -269,9 +269,11 @@ type Configuration struct {
 	// The nodes that should keep the entries of their removed replicas, newest first. Some may be members again.
 	CopyHolders []*Node `protobuf:"bytes,15,rep,name=copy_holders,json=copyHolders,proto3" json:"copy_holders,omitempty"`
 	// The request_id of the Delete that has deleted the document, or else of the Create that has created it, or 0.
-	RequestId     uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The lost groups that restores have replaced with this one, oldest first. Release 6312968 recorded none.
+	ReplacedGroupIds []uint64 `protobuf:"fixed64,17,rep,packed,name=replaced_group_ids,json=replacedGroupIds,proto3" json:"replaced_group_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -400,6 +402,13 @@ func (x *Configuration) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *Configuration) GetReplacedGroupIds() []uint64 {
+	if x != nil {
+		return x.ReplacedGroupIds
+	}
+	return nil
 }
 
 // Record is a location record. It is immutable, and its version is
@@ -758,7 +767,7 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\x12,\n" +
-	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\x9d\x04\n" +
+	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\xcb\x04\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
@@ -778,7 +787,8 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"home_sites\x18\x0e \x03(\tR\thomeSites\x127\n" +
 	"\fcopy_holders\x18\x0f \x03(\v2\x14.bivane.wire.v1.NodeR\vcopyHolders\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x10 \x01(\x06R\trequestId\"~\n" +
+	"request_id\x18\x10 \x01(\x06R\trequestId\x12,\n" +
+	"\x12replaced_group_ids\x18\x11 \x03(\x06R\x10replacedGroupIds\"~\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +

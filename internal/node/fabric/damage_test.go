@@ -260,6 +260,31 @@ func TestForgottenReplicasKeepTheirDataAndAreCountedUntilTheyAreReplaced(t *test
 	}
 }
 
+func TestForgottenReplicaKeepsItsDataWhileARevivedHomeShardLacksItsDocument(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	rollBack := c.prepareShardRollback()
+	c.appendEdits(c.listAreasWithoutShard()[0], 1, "a")
+	c.RunFor(time.Minute)
+	holders := c.listHolders()
+	node, dataRange := holders[0], getDataRange(holders[0], damagedKey)
+	rollBack()
+	for _, other := range holders[1:] {
+		other.Crash()
+	}
+	node.Disk.InjectDamage(disk.NewPointRange(disk.TableReplicaState.Key(damagedKey)))
+	node.Disk.Scrub()
+	c.RunFor(10 * time.Second)
+	c.reviveHomeShard()
+	c.RunFor(time.Minute)
+	require.NotEmpty(t, listStoredKeys(node, dataRange))
+
+	for _, other := range holders[1:] {
+		other.Start()
+	}
+	require.True(t, c.RunUntil(2*time.Minute, func() bool { return len(listStoredKeys(node, dataRange)) == 0 }))
+	c.requireEditsAtAllNodes("a")
+}
+
 func TestDamagedForwardingPointersReviveNoDeletedDocument(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "a")

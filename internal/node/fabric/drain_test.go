@@ -9,6 +9,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/operations"
 )
@@ -148,4 +149,17 @@ func TestNodeWithAnUnregisteredReplicaIsNotDrained(t *testing.T) {
 	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
 	c.RunFor(time.Minute)
 	require.NoError(t, c.removeTarget(target, operations.RemoveDrained))
+}
+
+// journal/bug-unregistered-replica-blocks-drain.md
+func TestDrainMovesAnUnregisteredReplica(t *testing.T) {
+	c, older, newer := missTwoCreations(t)
+	older.mountDisks(3)
+	newer.mountDisks(3)
+	node := c.listUnregisteredHolders()[0]
+	target := &wire.Target{Site: node.Self.Site, Node: node.Self.Name}
+	require.NoError(t, c.setDraining(target, true))
+	c.RunFor(2 * time.Minute)
+	require.Len(t, c.listUnregisteredHolders(), 3)
+	knownbug.ExpectFailure(t, c.removeTarget(target, operations.RemoveDrained))
 }

@@ -193,6 +193,11 @@ func (w wiring) RegisterSuspendedGroup(key string, record *wire.Record, done fun
 	w.directory.RegisterSuspendedGroup(key, record, w.wrapRegistrationCallback(key, done))
 }
 
+// MayHaveServedAfter implements replication.Handler.
+func (w wiring) MayHaveServedAfter(key string, other *wire.Configuration, isInactiveSinceBoot bool) bool {
+	return w.directory.MayHaveServedAfter(key, other, isInactiveSinceBoot)
+}
+
 func (w wiring) wrapRegistrationCallback(key string, done func(*wire.Record, *wire.Error)) func(*wire.Record, *wire.Error) {
 	return func(registered *wire.Record, failure *wire.Error) {
 		// The router must stop ignoring a group before the engine reinstates its replica.

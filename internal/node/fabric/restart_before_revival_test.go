@@ -1,14 +1,10 @@
 package fabric_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -41,10 +37,5 @@ func TestNewerDocumentKeepsItsIDAfterARestartBeforeTheSecondRevival(t *testing.T
 	partition.Heal()
 	c.RunFor(time.Minute)
 
-	var symptom error
-	if edits := c.readEdits(areas[1], 0); !slices.Equal([]string{"new"}, edits) {
-		require.ElementsMatch(t, listNames(newerNodes), listNames(c.listUnregisteredHolders()))
-		symptom = fmt.Errorf("a read returns %q instead of the newer document's edit", edits)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	c.requireEditsAtAllNodes("new")
 }

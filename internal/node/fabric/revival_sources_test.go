@@ -171,3 +171,27 @@ func TestDocumentCreatedAfterARevivalByTheFirstReleaseSurvivesTheNext(t *testing
 		})
 	}
 }
+
+func TestInspectionFindsASuccessorFromAfterARevivalByTheFirstRelease(t *testing.T) {
+	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
+	areas, survivor, rollBack := c.listAreasWithoutShard(), c.listShardHolders(location.HomeShardKey(key))[0], c.prepareShardRollback()
+	c.appendEdits(areas[0], 1, "old")
+	c.RunFor(time.Minute)
+	holders := c.listHolders()
+	rollBack()
+	c.detachDisks(holders[1:])
+	mountOlderDisk := c.detachDisks(holders[:1])
+	c.restartAllNodes()
+	c.reviveAsFirstRelease(survivor, location.HomeShardKey(key))
+	c.RunFor(time.Minute)
+	newer := c.missCreation(areas[1], "new")
+	mountOlderDisk()
+	c.RunFor(time.Minute)
+	newer.mountDisks(1)
+	require.Contains(t, c.inspectGroup(key, true).Reason, "an older document with this ID")
+
+	c.detachDisks(holders[:1])
+	c.restartAllNodes()
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+	c.requireEditsAtAllNodes("new")
+}

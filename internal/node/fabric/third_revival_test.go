@@ -13,8 +13,9 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// journal/bug-third-revival-erases-serving-document.md
-func TestReturnedTombstoneOrRestoreDoesNotEraseAServingDocument(t *testing.T) {
+// runWithMissedTombstoneOrRestore runs test after two revivals of the home shard. The first has missed a creation of the
+// document, and the second either another creation and its deletion, or a restore into the free ID.
+func runWithMissedTombstoneOrRestore(t *testing.T, test func(t *testing.T, c *cluster, older, newer missedDisks)) {
 	for name, missedRequests := range map[string][]*wire.Request{
 		"tombstone": {newAppendRequest(newAppend(1, "new")), newDeleteRequest()},
 		"restore":   {newRestoreRequest(1, "restored")},
@@ -33,33 +34,70 @@ func TestReturnedTombstoneOrRestoreDoesNotEraseAServingDocument(t *testing.T) {
 				}
 				return holders
 			})
-			rollBack := c.prepareShardRollback()
-			older.mountDisks(3)
-			c.appendEdits(areas[0], 2, "second")
-
-			holders := c.listHolders()
-			partition := c.Block(func(from, to *world.Node) bool {
-				return slices.Contains(holders, from) != slices.Contains(holders, to)
-			})
-			rollBack()
-			c.RunFor(10 * time.Second)
-			c.reviveHomeShard()
-			for _, node := range newer.nodes {
-				node.Crash()
-			}
-			newer.mountDisks(3)
-			require.Nil(t, c.Submit(holders[0], documentID, newAppendRequest(newAppend(3, "third"))).Error)
-			partition.Heal()
-			c.RunFor(time.Minute)
-
-			var symptom error
-			response := c.submitRead(areas[0], 0)
-			if response.Error != nil || !slices.Equal([]string{"old", "second", "third"}, listContents(response.Page)) {
-				allHolders := append(c.listHolders(), c.listUnregisteredHolders()...)
-				remaining := slices.DeleteFunc(holders, func(node *world.Node) bool { return !slices.Contains(allHolders, node) })
-				symptom = fmt.Errorf("%d replicas of the serving document remain, and a read returns %v", len(remaining), response)
-			}
-			knownbug.ExpectFailure(t, symptom)
+			test(t, c, older, newer)
 		})
 	}
+}
+
+// reviveShardAThirdTime has the older document serve behind a partition, while a revival loses its registration and the newer disks return.
+func (c *cluster) reviveShardAThirdTime(older, newer missedDisks) (holders []*world.Node, healPartition func()) {
+	rollBack := c.prepareShardRollback()
+	older.mountDisks(3)
+	c.appendEdits(c.GetSiteIndex(older.nodes[0]), 2, "second")
+
+	holders = c.listHolders()
+	partition := c.Block(func(from, to *world.Node) bool {
+		return slices.Contains(holders, from) != slices.Contains(holders, to)
+	})
+	rollBack()
+	c.RunFor(10 * time.Second)
+	c.reviveHomeShard()
+	for _, node := range newer.nodes {
+		node.Crash()
+	}
+	newer.mountDisks(3)
+	require.Nil(c.t, c.Submit(holders[0], documentID, newAppendRequest(newAppend(3, "third"))).Error)
+	return holders, partition.Heal
+}
+
+// journal/bug-third-revival-erases-serving-document.md
+func TestReturnedTombstoneOrRestoreDoesNotEraseAServingDocument(t *testing.T) {
+	runWithMissedTombstoneOrRestore(t, func(_ *testing.T, c *cluster, older, newer missedDisks) {
+		_, healPartition := c.reviveShardAThirdTime(older, newer)
+		healPartition()
+		c.RunFor(time.Minute)
+		c.requireEditsAtAllNodes("old", "second", "third")
+		c.restartAllNodes()
+		c.requireEditsAtAllNodes("old", "second", "third")
+	})
+}
+
+func TestReturnedTombstoneOrRestoreDoesNotEraseARestartedDocument(t *testing.T) {
+	runWithMissedTombstoneOrRestore(t, func(t *testing.T, c *cluster, older, newer missedDisks) {
+		holders, healPartition := c.reviveShardAThirdTime(older, newer)
+		for _, node := range holders {
+			node.Crash()
+			node.Start()
+		}
+		healPartition()
+		c.RunFor(time.Minute)
+		require.Subset(t, listNames(append(c.listHolders(), c.listUnregisteredHolders()...)), listNames(holders))
+
+		var symptom error
+		response := c.submitRead(c.GetSiteIndex(holders[0]), 0)
+		if response.Error != nil || !slices.Equal([]string{"old", "second", "third"}, listContents(response.Page)) {
+			symptom = fmt.Errorf("the replicas are kept, but a read returns %v", response)
+		}
+		knownbug.ExpectFailure(t, symptom)
+	})
+}
+
+func TestReturnedTombstoneOrRestoreDoesNotReplaceARegisteredDocument(t *testing.T) {
+	runWithMissedTombstoneOrRestore(t, func(_ *testing.T, c *cluster, older, newer missedDisks) {
+		older.mountDisks(3)
+		c.appendEdits(0, 2, "second")
+		newer.mountDisks(3)
+		c.restartAllNodes()
+		c.requireEditsAtAllNodes("old", "second")
+	})
 }
