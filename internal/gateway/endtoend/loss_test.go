@@ -112,8 +112,8 @@ func TestLostDocumentsAreReportedAndThenRestoredOrDeleted(t *testing.T) {
 	}
 	requireMetricSums(t, others, map[string]int{"lost_documents": 2})
 	// Some home shards had a majority on those nodes too.
-	_, err := cluster.RunCommand(newContext(t), "revive", "--accept-data-loss", "--concurrency=1024")
-	require.ErrorContains(t, err, " 2 splits or home shards have no quorum")
+	findings, err := cluster.RunCommand(newContext(t), "revive", "--accept-data-loss", "--concurrency=1024")
+	require.ErrorContains(t, err, " 2 splits or home shards have no quorum", "%s", findings)
 	require.Contains(t, requireReply(t, others[1], "GET /v1/docs/restored", "", 503, `{}`).fields["detail"], "the document is lost")
 	require.Regexp(t, `"lost_count": *2`, runCommand(t, cluster, "backup", filepath.Join(directory, "after"), "--json"))
 

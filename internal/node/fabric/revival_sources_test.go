@@ -172,6 +172,32 @@ func TestDocumentCreatedAfterARevivalByTheFirstReleaseSurvivesTheNext(t *testing
 	}
 }
 
+// journal/bug-loss-test-fails-on-busy-host.md
+func TestRevivalWaitsForItsRepairWhileOtherRevivalsFinish(t *testing.T) {
+	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
+	c.appendEdits(c.listAreasWithoutShard()[0], 1, "a")
+	c.RunFor(time.Minute)
+	holders := c.listHolders()
+	c.detachDisks(holders[1:])
+	c.declareNodesLost(holders[1:])
+	var diagnosis *wire.Diagnosis
+	c.startInspection(key, true, func(result *wire.Diagnosis) { diagnosis = result })
+	require.True(t, c.RunUntil(time.Minute, func() bool {
+		configuration := getFabric(holders[0]).Engine().FindRecord(key).Configuration
+		return configuration.Generation > 0 && location.IsMoving(configuration)
+	}))
+	holders[0].Pause()
+	c.AfterFunc(75*time.Second, holders[0].Resume)
+
+	c.RunFor(25 * time.Second)
+	c.prepareShardRollback()()
+	c.reviveHomeShard()
+	require.Nil(t, diagnosis)
+	require.True(t, c.RunUntil(2*time.Minute, func() bool { return diagnosis != nil }))
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, diagnosis.Condition)
+	require.Empty(t, diagnosis.Reason)
+}
+
 func TestInspectionFindsASuccessorFromAfterARevivalByTheFirstRelease(t *testing.T) {
 	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
 	areas, survivor, rollBack := c.listAreasWithoutShard(), c.listShardHolders(location.HomeShardKey(key))[0], c.prepareShardRollback()

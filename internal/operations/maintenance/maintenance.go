@@ -48,6 +48,7 @@ type Executor struct {
 	Placer     *placement.Placer
 
 	reregistration reregistration
+	servicePolls   servicePolls
 }
 
 // Execute runs call at the pace of background work, and calls done exactly once.

@@ -13,9 +13,19 @@ const (
 	// termGap is added to the highest known term. The lost replicas were a quorum, so they may have used
 	// higher ones.
 	termGap = 1000
-	// serviceTimeout is how long a revival waits for the repair that lets the group serve again.
+	// serviceTimeout is how long a revival waits for the repair that lets the group serve again. Concurrent revivals share
+	// the nodes' repair capacity, so it starts again whenever another revived group begins to serve.
 	serviceTimeout = time.Minute
+	// maxServicePollCount bounds the concurrent requests to revived groups, whose retries take CPU time from the repairs.
+	maxServicePollCount = 32
 )
+
+// servicePolls is the state that concurrent calls of awaitService share.
+type servicePolls struct {
+	runningCount int
+	// lastSuccessAt is when a revived group last began to serve.
+	lastSuccessAt time.Duration
+}
 
 // concludeInspection checks that no owner answers, in case the group lives on in a configuration that
 // the inspection has not found. Then it revives the group if shouldRevive is set.
@@ -96,16 +106,27 @@ func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis,
 
 // awaitService waits until the revived group answers. obstacle is empty if it does, and otherwise says why not.
 func (i *inspection) awaitService(deadline time.Duration, done func(obstacle string)) {
+	polls := &i.servicePolls
+	isExpired := func() bool { return i.Env.Clock.Now() >= max(deadline, polls.lastSuccessAt+serviceTimeout) }
+	retry := func() { i.Env.Clock.AfterFunc(pollInterval, func() { i.awaitService(deadline, done) }) }
+	// A group's last poll is exempt from the limit, so that a failure is reported in time.
+	if polls.runningCount >= maxServicePollCount && !isExpired() && i.Placer.CheckDomainCount(location.MinVoterCount) == nil {
+		retry()
+		return
+	}
+	polls.runningCount++
 	i.Router.Submit(i.key, wire.NewLocateRequest(), func(response *wire.Response, _ *link.Peer) {
+		polls.runningCount--
 		switch shortage := i.Placer.CheckDomainCount(location.MinVoterCount); {
 		case !response.Error.IsRetryable():
+			polls.lastSuccessAt = i.Env.Clock.Now()
 			done("")
 		case shortage != nil:
 			done("it does not serve yet: " + shortage.Error())
-		case i.Env.Clock.Now() >= deadline:
+		case isExpired():
 			done("it does not serve yet, because its repair has not finished: " + response.Error.Message)
 		default:
-			i.Env.Clock.AfterFunc(pollInterval, func() { i.awaitService(deadline, done) })
+			retry()
 		}
 	})
 }
