@@ -10,7 +10,7 @@ because closed connections seemed to have no limit (I10). 6312968 discarded it a
 
 **Fix.** If the budget has no room, an update takes back the bytes that it had reserved. One that had none is charged to the class Read regardless, so typing keeps the minimum of the class Edit.
 That is bounded: a connection reads no message after the first that does not fit, and a node whose budget is full admits no connection. An open connection could already hold that one message,
-which with thousands of connections [exceeds the budget](bug-held-yjs-updates-fill-the-node.md).
+which with thousands of connections [exceeded the budget](bug-held-yjs-updates-fill-the-node.md).
 
 **Cost.** An update that takes its bytes back also skips the wait for CPU time. The others can keep a full node from admitting connections and reads for a minute instead of 5 s.
 

@@ -1,21 +1,27 @@
 # Held y-websocket updates are lost if their documents do not fit into memory together
 
-**Found by** a model acting as an independent tester. It is fixed in part.
+**Found by** a model acting as an independent tester. It is fixed unless the document exceeds the whole memory budget.
 
 **Symptom.** With `memory_mb = 256`, a client of each of twelve documents of 20 MB sends a small update and leaves. None was stored (YWS-3), with or without a restart. 6312968 stored all.
 
 **Cause.** A [held update](bug-yjs-change-overtakes-earlier-ones.md) needs its whole document. All rooms loaded at once, failed for memory, and started again at once.
 Each connection also kept the partial history of its failed room in memory.
 
-**Fix.** A room that fails for memory before any client has received it frees its history. Such rooms load again one at a time, also during the replay after a restart.
-On separate processes, the replay then stored 12 of 12. Two runs without a restart stored 12 and 8, the latter on overloaded processors.
-A second model tester found that only one room loaded each second. Queued connections now poll every 200 ms, and one run with default settings stored 200 of 200.
+**Insufficient attempts.** Rooms above 2 MiB freed their histories, and their connections polled for a single reload slot, at first each second and then every 200 ms. The minute kept running meanwhile.
+With default settings, model testers lost 117 updates of 500 documents of 1.5 MB, and 867 of 1,400 documents of 330 KB.
 
-**Cost.** One such room delays the next for up to 5 s.
+**Fix.** No timeout runs while the node itself delays an update.
 
-**Open.** An update whose document has not loaded within its minute is still discarded. Extending the minute by the time in the queue has not been tried.
-The queue loads five rooms a second, so a burst on 500 documents of 1.5 MB lost 36 and 117 updates. Waking the next connection would remove that limit.
-Rooms below 2 MiB neither free their history nor queue. With default settings, a burst on 1,000 documents of 330 KB lost 517 updates in one of three runs, and reached an RSS of up to 1,596 MiB
-in such runs. One run of 6312968 lost none.
+- Every room that fails for memory before a client has received it frees its history. Documents reload from a FIFO queue without a timeout: four small ones at once, or one that is large or has failed again, which needs no headroom.
+- After its minute, an update is discarded only if the loaded document lacks its dependency, or the load has made no progress for a minute. While the fabric answers `overloaded`, that is ten minutes.
+- After the minute, one reload at a time may exceed the budget, because the waiting connections may be what fills it. For the same reason, an update that has waited a minute for admission is sent without it.
 
-**Tests.** `TestRoomsThatExceedTheBudgetFreeTheirHistoriesAndReloadOneAtATime` and `TestQueuedRoomsReloadFasterThanOnePerCheckInterval`. `TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime` is expected to fail.
+On separate processes, both bursts then lost no update, with a peak RSS below 1,000 MiB.
+
+**Cost.** An update may be stored later than a minute after its client has left. A node that stays full for a minute can exceed its budget by one document. An unavailable document delays the queue
+for 5 s, or until its updates expire if it is that one document.
+
+**Open.** The load is abandoned, and the update discarded, if a part of the document already exceeds the whole budget. Continuing would risk the process, and every other update in it.
+
+**Tests.** `TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime`, `TestHeldChangeIsStoredAfterAnOverloadThatOutlastsTheRetryTimeout`, `TestChangeIsStoredAlthoughTheNodeAdmitsNoEditForTheRetryTimeout`
+and those of `room_memory_test.go`. `TestHeldChangeIsStoredInADocumentThatExceedsTheWholeBudget` is expected to fail.

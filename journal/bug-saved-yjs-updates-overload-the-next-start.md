@@ -15,8 +15,8 @@ stored nothing. After the last pass the rest is discarded, except for documents 
 **Cost.**
 
 - Updates that can never be stored stay for about 80 s for each 1/16 of the budget that they fill, and delay the later ones in each pass.
-- Those of a document that does not fit stay until a later start, even if the document is deleted.
+- Those of a document that does not fit stay until a later start, or until the document is deleted.
 - A single update is read whole, as an upload is, so one that exceeds a lowered `memory_mb` exceeds it during the replay.
-- A batch is discarded, with the rest of its connection, if it can be stored only together with a later batch of that connection.
+- A connection whose batch a full document refuses is [read whole](bug-saved-yjs-updates-discarded-or-kept.md).
 
 **Tests.** Those of `replay_test.go` in `internal/gateway/yjsocket`. On separate processes, a file of 381 MiB was stored completely with `memory_mb = 224` and a peak RSS of 153 MiB, across two stops and a kill.

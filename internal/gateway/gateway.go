@@ -63,6 +63,8 @@ type Config struct {
 	YjsLimits      yjsocket.Limits
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
+	// CreateSpillFile is that of yjsocket.Config.
+	CreateSpillFile func() (yjsocket.SpillFile, error)
 }
 
 // Gateway is the http.Handler of the client port.
@@ -92,7 +94,7 @@ func New(config Config) (*Gateway, error) {
 	g.yjs = yjsocket.New(yjsocket.Config{
 		Service: config.Service, Verifier: config.Verifier, Gate: config.Gate, Hub: g.hub, CheckHealth: g.checkHealth,
 		CountError: countError, Logger: config.Logger, Registerer: config.Registerer, Limits: config.YjsLimits,
-		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections),
+		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections), CreateSpillFile: config.CreateSpillFile,
 	})
 	g.documents = httpapi.New(httpapi.Config{
 		Yjs: g.yjs, Service: g.yjs.ClientService(), Verifier: config.Verifier, Gate: config.Gate, CountError: countError,

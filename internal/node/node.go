@@ -127,7 +127,6 @@ func (n *node) serveUntil(ctx context.Context, loadPlatform PlatformLoader) erro
 	n.logger.Info("node started", "version", version.Get(), "failure_domain", n.self.FailureDomain,
 		"peer_address", n.self.Address, "client_url", n.config.ClientAdvertise, "admin_url", n.config.AdminAdvertise,
 		"max_connections", n.getMaxWebSockets())
-	n.resumeYjsUpdates()
 	n.runPeriodicTasks(ctx, reloadRequests)
 	n.stopGracefully()
 	return nil
@@ -242,10 +241,13 @@ func (n *node) startGateway(context.Context) (err error) {
 		CheckAccess: n.access.clientRefusal.Load, CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
 		Verifier: n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},
-		Logger: n.logger, Registerer: n.metrics.registry,
+		Logger: n.logger, Registerer: n.metrics.registry, CreateSpillFile: n.createSpillFile,
 	})
 	if err != nil {
 		return fmt.Errorf("allowed_origins: %w", err)
+	}
+	if err := n.resumeYjsUpdates(); err != nil {
+		return err
 	}
 	n.clientServer.startServing(n.gateway, n.reportFailure)
 	return nil

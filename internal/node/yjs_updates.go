@@ -3,8 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"sync"
 	"time"
 
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
@@ -16,23 +19,49 @@ const (
 	yjsUpdatesFileName = "YJS_UPDATES"
 	// yjsCollectionTimeout lets a connection's room finish decoding a large document.
 	yjsCollectionTimeout = 10 * time.Second
+	// minSpillFreeBytes of the disk are left to the log, whose failure would end the node.
+	minSpillFreeBytes = 2 << 30
 )
 
 func (n *node) getYjsUpdatesPath() string {
 	return n.platform.FS.PathJoin(n.config.DataDirectory, yjsUpdatesFileName)
 }
 
-// resumeYjsUpdates retries the y-websocket updates that the last stop has saved. Their file stays until that has ended.
-func (n *node) resumeYjsUpdates() {
-	saved, closeFile, err := n.openYjsUpdates()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.logger.Warn("the saved y-websocket updates are unreadable, and are discarded", "error", err)
+// createSpillFile returns a file in data_dir that has no name, so it ends with the process.
+func (n *node) createSpillFile() (yjsocket.SpillFile, error) {
+	usage, err := n.platform.FS.GetDiskUsage(n.config.DataDirectory)
+	if err != nil {
+		return nil, err
 	}
-	n.gateway.GetYjsHandler().ResumeUpdates(saved, func() {
+	if usage.AvailBytes < minSpillFreeBytes {
+		return nil, fmt.Errorf("data_dir has only %d free bytes", usage.AvailBytes)
+	}
+	file, err := os.CreateTemp(n.config.DataDirectory, "YJS_SPILL")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// resumeYjsUpdates retries the y-websocket updates that the last stop has saved. Each stays in their file until that has ended.
+func (n *node) resumeYjsUpdates() error {
+	saved, closeFile, err := n.openYjsUpdates()
+	if errors.Is(err, yjsocket.ErrDamagedFile) {
+		n.logger.Warn("the saved y-websocket updates are unreadable, and are discarded", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		closeFile()
+		return fmt.Errorf("read %s (remove it to discard its y-websocket updates): %w", n.getYjsUpdatesPath(), err)
+	}
+	save := func() {
 		if n.saveYjsUpdates() == 0 {
 			closeFile()
 		}
-	})
+	}
+	n.gateway.GetYjsHandler().ResumeUpdates(saved, save, save)
+	return nil
 }
 
 // saveYjsUpdates replaces the file with the y-websocket updates that the next start must retry.
@@ -46,7 +75,7 @@ func (n *node) saveYjsUpdates() (recordCount int) {
 	if len(unstored) == 0 {
 		err = storage.RemoveFile(n.platform.FS, n.getYjsUpdatesPath())
 	} else {
-		n.logger.Warn("some y-websocket updates are not stored yet; the next start retries them", "connection_count", len(unstored))
+		n.logger.Warn("some y-websocket updates are not stored yet; they are saved for the next start", "connection_count", len(unstored))
 		err = storage.WriteFile(n.platform.FS, n.getYjsUpdatesPath(), func(file io.Writer) error { return yjsocket.WriteRecords(file, unstored) })
 	}
 	if err != nil {
@@ -65,5 +94,5 @@ func (n *node) openYjsUpdates() (records []yjsocket.FileRecord, closeFile func()
 	if err == nil {
 		records, err = yjsocket.ReadRecords(file, info.Size())
 	}
-	return records, func() { _ = file.Close() }, err
+	return records, sync.OnceFunc(func() { _ = file.Close() }), err
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +43,11 @@ func TestDamagedFileYieldsNoChangedYjsUpdate(t *testing.T) {
 			require.Error(t, checkFile(damaged))
 		}
 	}
+}
+
+func TestReadErrorKeepsTheFileOfYjsUpdates(t *testing.T) {
+	n := &node{config: &config.Config{DataDirectory: t.TempDir()}, platform: Platform{FS: storage.DiskFS}}
+	require.NoError(t, os.Symlink(yjsUpdatesFileName, n.getYjsUpdatesPath()))
+	require.ErrorIs(t, n.resumeYjsUpdates(), syscall.ELOOP)
+	require.FileExists(t, n.getYjsUpdatesPath())
 }

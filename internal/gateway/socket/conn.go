@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"strings"
@@ -29,6 +30,8 @@ const (
 	// lingerTimeout is how long input is discarded after the close frame.
 	lingerTimeout       = time.Second
 	maxCloseReasonBytes = 123
+	// drainInput ends after drainSilence without input, or after drainTimeout.
+	drainSilence, drainTimeout = 500 * time.Millisecond, 2 * time.Second
 )
 
 // Conn is one WebSocket connection. Only its Receiver calls its Read methods and WaitForDrain. The other
@@ -41,6 +44,9 @@ type Conn struct {
 	options Options
 	ctx     context.Context
 	cancel  context.CancelFunc
+	// inputCtx and cancelInput are nil without Options.DrainsInput.
+	inputCtx    context.Context
+	cancelInput context.CancelFunc
 	// terminated is done when the socket has been closed.
 	terminated    sync.WaitGroup
 	terminateOnce sync.Once
@@ -88,6 +94,9 @@ func newConn(hub *Hub, stream net.Conn, early []byte, options Options) (c *Conn,
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	if options.DrainsInput {
+		c.inputCtx, c.cancelInput = context.WithCancel(c.ctx)
+	}
 	c.terminated.Add(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -105,6 +114,19 @@ func (h *Hub) NewDetachedConn() *Conn {
 // Context ends when the connection starts to close.
 func (c *Conn) Context() context.Context { return c.ctx }
 
+// InputContext ends with Context, or earlier when a shutdown needs the reader to continue.
+func (c *Conn) InputContext() context.Context { return cmp.Or(c.inputCtx, c.ctx) }
+
+// drainInput lets a reader that was blocked read what its client has sent. That client may have left.
+func (c *Conn) drainInput() {
+	isDrained := c.reader.isIdle.Load()
+	c.cancelInput()
+	for deadline := time.Now().Add(drainTimeout); !isDrained && c.ctx.Err() == nil && time.Now().Before(deadline); {
+		time.Sleep(drainSilence / 50)
+		isDrained = c.reader.isIdle.Load() && c.hub.getTime()-time.Duration(c.reader.heardAt.Load()) >= drainSilence
+	}
+}
+
 // Close writes the queue and a close frame, and then closes the socket. Later calls do nothing.
 func (c *Conn) Close(code int, reason string) {
 	reason = strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonBytes)], "")
@@ -116,6 +138,9 @@ func (c *Conn) shutDown(ctx context.Context) {
 	defer context.AfterFunc(ctx, c.closeSocket)()
 	if c.options.OnShutdown != nil {
 		c.options.OnShutdown()
+	}
+	if c.options.DrainsInput {
+		c.drainInput()
 	}
 	c.Close(CloseGoingAway, "use another node")
 	c.terminated.Wait()

@@ -45,6 +45,11 @@ type appender struct {
 	worker        sync.WaitGroup
 	// hasDiscarded is set once enqueueEdits has discarded an edit, which a later one would overtake. sequencer.mutex guards it.
 	hasDiscarded bool
+	// isAdmissionOverdue is set once admitEditAfterClose has waited in vain. sequencer.mutex guards it.
+	isAdmissionOverdue bool
+	// deferred has the edits that wait for enqueueDeferred, and deferredMemory covers them. sequencer.mutex guards both.
+	deferred       [][]byte
+	deferredMemory *capacity.Reservation
 
 	// The goroutine of runWorker owns these fields. sent[0] has firstClientSeq.
 	firstClientSeq uint64
@@ -53,6 +58,8 @@ type appender struct {
 	inheritedHistoryID uint64
 	// failingSince is zero unless the last result was an error.
 	failingSince time.Time
+	// isDocumentFull is set if the worker has failed with document_too_large.
+	isDocumentFull bool
 
 	mutex                  sync.Mutex
 	queue                  [][]byte
@@ -114,15 +121,42 @@ func (a *appender) enqueueEdits(releasedBytes int, edits ...[]byte) {
 	remainingBytes := sumLengths(edits)
 	for _, data := range edits {
 		releasedBytes -= len(data) + capacity.OperationBytes
-		if !a.hasDiscarded {
-			isAdmitted := a.admitEdit(c.socket.Context(), len(data)) || a.admitEditAfterClose(len(data), remainingBytes, releasedBytes >= 0)
-			a.hasDiscarded = !isAdmitted || !a.enqueueAdmitted(data)
+		switch {
+		case a.hasDiscarded:
+		case len(a.deferred) == 0 && a.admitEdit(c.socket.InputContext(), len(data)):
+			a.hasDiscarded = !a.enqueueAdmitted(data)
+		case len(a.deferred) > 0 || c.socket.Context().Err() == nil:
+			a.deferEdit(data)
+		default:
+			a.hasDiscarded = !a.admitEditAfterClose(len(data), remainingBytes, releasedBytes >= 0) || !a.enqueueAdmitted(data)
 		}
 		if a.hasDiscarded {
 			a.recordDiscarded(&a.unqueuedEdits, data)
 		}
 		remainingBytes -= len(data)
 	}
+}
+
+// deferEdit lets the reader continue before a shutdown closes the connection, until the memory budget is full.
+func (a *appender) deferEdit(data []byte) {
+	h := a.connection.handler
+	if a.deferredMemory == nil {
+		a.deferredMemory = h.newExcessReservation()
+	}
+	a.deferred = append(a.deferred, data)
+	a.deferredMemory.Resize(a.deferredMemory.GetSizeBytes() + computeHeldBytes(data))
+	addedBytes := a.deferredMemory.GetSizeBytes() - computeHeldBytes(a.deferred[0])
+	if addedBytes > maxSmallHeldBytes && h.config.Gate.GetFreeBytes(admission.Edit) < 0 {
+		a.connection.closeWithError(capacity.ErrNoMemory)
+	}
+}
+
+// enqueueDeferred requires that the connection is closed.
+func (a *appender) enqueueDeferred() {
+	edits := a.deferred
+	a.deferred = nil
+	a.deferredMemory.Release()
+	a.enqueueEdits(0, edits...)
 }
 
 func sumLengths(updates [][]byte) (sizeBytes int) {
@@ -145,27 +179,33 @@ func (a *appender) admitEdit(ctx context.Context, sizeBytes int) bool {
 	return true
 }
 
-// admitEditAfterClose waits up to Limits.RetryTimeout, and meanwhile reserves the waitingBytes of this edit and the
-// later ones. If the memory budget has no room for those, an edit that wasReserved takes its memory back without waiting.
+// admitEditAfterClose returns false only at Shutdown. Meanwhile it reserves the waitingBytes of this edit and the later
+// ones. They are in memory already, so they need no admission after Limits.RetryTimeout. If the memory budget has no
+// room for waitingBytes, an edit that wasReserved takes its memory back without waiting.
 func (a *appender) admitEditAfterClose(sizeBytes, waitingBytes int, wasReserved bool) bool {
-	h := a.connection.handler
-	memory := h.config.Gate.NewReservation(admission.Edit)
+	c, h := a.connection, a.connection.handler
+	memory, excess := h.config.Gate.NewReservation(admission.Edit), h.newExcessReservation()
 	defer memory.Release()
-	ctx, cancel := context.WithTimeout(h.ctx, h.config.Limits.RetryTimeout)
-	defer cancel()
-	waitingBytes += capacity.OperationBytes
-	if memory.TryResize(waitingBytes) == nil {
-		return a.admitEdit(ctx, sizeBytes)
-	}
-	if !wasReserved {
-		excess := h.newExcessReservation()
-		defer excess.Release()
+	defer excess.Release()
+	needsAdmission := !a.isAdmissionOverdue
+	switch waitingBytes += capacity.OperationBytes; {
+	case memory.TryResize(waitingBytes) == nil:
+	case wasReserved:
+		memory.Resize(waitingBytes)
+		needsAdmission = false
+	default:
 		excess.Resize(waitingBytes)
-		return a.admitEdit(ctx, sizeBytes)
 	}
-	memory.Resize(waitingBytes)
-	if a.connection.socket.AcquireWithContext(ctx, sizeBytes) != nil {
+	if c.socket.AcquireWithContext(h.ctx, sizeBytes) != nil {
 		return false
+	}
+	if needsAdmission {
+		ctx, cancel := context.WithTimeout(h.ctx, h.config.Limits.RetryTimeout)
+		defer cancel()
+		if h.config.Gate.WaitToAdmitEdit(ctx, sizeBytes) == nil {
+			return true
+		}
+		a.isAdmissionOverdue = true
 	}
 	h.config.Gate.ReserveEdit(sizeBytes)
 	return true
@@ -249,6 +289,7 @@ func (a *appender) runWorker() {
 				a.recordHistory(ack.HistoryId)
 			}
 			if failure := a.handleResult(problem.FromWire(result.Error)); failure != nil {
+				a.isDocumentFull = failure.Code == protocol.CodeDocumentTooLarge
 				a.connection.closeWithError(failure)
 				a.discardEdits()
 				return

@@ -76,7 +76,7 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	c := h.newConnection(escapedID)
 	// A browser cannot read the status of a refused handshake, so refusals are close codes.
 	var err error
-	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain, AcceptsAnySubprotocol: true}); err != nil {
+	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain, AcceptsAnySubprotocol: true, DrainsInput: true}); err != nil {
 		return
 	}
 	documentID, idFailure := httpapi.ParseDocumentID(escapedID)
@@ -247,7 +247,7 @@ func (c *connection) subtractStored(payload []byte) (*yjs.Update, error) {
 		// A local cache that loads before the room does would otherwise store the whole document again.
 		select {
 		case <-c.member.becameCurrent:
-		case <-c.socket.Context().Done():
+		case <-c.socket.InputContext().Done():
 		}
 	}
 	defer c.handler.admitInput(len(payload))()

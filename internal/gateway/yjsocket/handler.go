@@ -22,6 +22,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -56,6 +57,8 @@ type Config struct {
 	Limits      Limits
 	// MaxConnections is the limit of Hub.
 	MaxConnections int
+	// CreateSpillFile may be nil, and held updates then stay in memory.
+	CreateSpillFile func() (SpillFile, error)
 }
 
 // Limits holds the timeouts of Yjs clients. A zero field takes its default.
@@ -83,6 +86,8 @@ type Handler struct {
 	cancel      context.CancelFunc
 	largeInputs chan struct{}
 	histories   historyQueue
+	reloadSlots *semaphore.Weighted
+	spiller     spiller
 	// roomBytes is the memory of all rooms.
 	roomBytes atomic.Int64
 	// writerCount counts the connections for which finishWriting has not returned.
@@ -98,9 +103,10 @@ type Handler struct {
 	mutex       sync.Mutex
 	rooms       map[string]*room
 	idleAuthors *simplelru.LRU[authorKey, author]
-	// reloadingRoom is the last room that reacquireRoom has opened after an abandoned load, at reloadedAt.
-	reloadingRoom *room
-	reloadedAt    time.Time
+	// reloads has those that wait for reloadSlots, by document ID.
+	reloads map[string]*reload
+	// exclusiveReload holds all reloadSlots, or is nil.
+	exclusiveReload *reload
 	// unreleasedRooms also has the failed rooms that others have replaced in rooms.
 	unreleasedRooms map[*room]struct{}
 	// unstored has the updates that Shutdown has interrupted, and replays those that ResumeUpdates is retrying.
@@ -130,6 +136,8 @@ func New(config Config) *Handler {
 	h := &Handler{
 		config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}, refusals: newRefusals(),
 		largeInputs: make(chan struct{}, maxLargeInputs), histories: historyQueue{gate: config.Gate},
+		reloads: map[string]*reload{}, reloadSlots: semaphore.NewWeighted(reloadSlotCount),
+		spiller: spiller{createFile: config.CreateSpillFile, restoreSlots: make(chan struct{}, maxRestoredCount)},
 	}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)
@@ -184,9 +192,6 @@ func (h *Handler) releaseRoom(released *room) {
 	}
 	if h.rooms[released.documentID] == released {
 		delete(h.rooms, released.documentID)
-	}
-	if h.reloadingRoom == released {
-		h.reloadingRoom = nil
 	}
 	delete(h.unreleasedRooms, released)
 	close(released.released)

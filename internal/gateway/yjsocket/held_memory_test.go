@@ -2,13 +2,16 @@ package yjsocket_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity"
@@ -16,12 +19,13 @@ import (
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // holdBeyondBudget makes each of many open connections send a change that follows offlineEdit, and leave.
-func holdBeyondBudget(t *testing.T, loop *capacitytest.Loop) (requireAllStored func()) {
+func holdBeyondBudget(t *testing.T, loop *capacitytest.Loop, createSpillFile func() (yjsocket.SpillFile, error)) (requireAllStored func()) {
 	const changeBytes, clientCount = 60 << 10, 60
-	f := startFixture(t, gateway.Config{Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: time.Hour}})
+	f := startFixture(t, gateway.Config{Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: time.Hour}, CreateSpillFile: createSpillFile})
 	f.postEdits(storedEdit)
 	var authors []*client
 	for range clientCount {
@@ -49,7 +53,7 @@ func holdBeyondBudget(t *testing.T, loop *capacitytest.Loop) (requireAllStored f
 
 func TestHeldChangesOfManyClosedConnectionsLeaveMemoryForEdits(t *testing.T) {
 	loop := capacitytest.NewLoop()
-	requireAllStored := holdBeyondBudget(t, loop)
+	requireAllStored := holdBeyondBudget(t, loop, nil)
 	require.Eventually(t, func() bool { return loop.AdmitEdit(capacity.MaxSmallInputBytes) == nil }, testTimeout, time.Millisecond)
 	loop.ReleaseEdit(capacity.MaxSmallInputBytes)
 	requireAllStored()
@@ -57,31 +61,140 @@ func TestHeldChangesOfManyClosedConnectionsLeaveMemoryForEdits(t *testing.T) {
 
 func TestHeldChangesOfManyClosedConnectionsStayWithinTheMemoryBudget(t *testing.T) {
 	loop := capacitytest.NewLoop()
-	requireAllStored := holdBeyondBudget(t, loop)
-	var symptom error
-	if sizeBytes := loop.GetReservedBytes(admission.Edit) + loop.GetReservedBytes(admission.Read); sizeBytes > smallBudgetBytes*3/2 {
-		symptom = fmt.Errorf("%d bytes are reserved in a budget of %d", sizeBytes, smallBudgetBytes)
-	}
+	directory := &spillDirectory{path: t.TempDir()}
+	requireAllStored := holdBeyondBudget(t, loop, directory.createFile)
+	require.LessOrEqual(t, loop.GetReservedBytes(admission.Edit)+loop.GetReservedBytes(admission.Read), smallBudgetBytes*3/2)
 	requireAllStored()
+	require.Zero(t, directory.openCount.Load())
+}
+
+func TestOpenDocumentGrowsOnlyWithinTheMemoryBudget(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	f := startFixture(t, gateway.Config{Gate: loop.Gate})
+	f.postEdits(storedEdit)
+	f.sendAndLeave(yjs.StateVector{1: 4}, laterChanges["replacement"])
+	f.waitUntil("the document is loaded", func() bool { return f.getMetric("bivane_yjs_memory_bytes") > 0 })
+	initialBytes := f.getMetric("bivane_yjs_memory_bytes")
+	loop.SetMemory(smallBudgetBytes, smallBudgetBytes)
+	f.appendWithoutGateway(encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes)))
+	f.waitUntil("the edit is processed", func() bool { return f.getMetric("bivane_yjs_memory_bytes") != initialBytes })
+	var symptom error
+	if sizeBytes := f.getMetric("bivane_yjs_memory_bytes"); sizeBytes > smallBudgetBytes {
+		symptom = fmt.Errorf("the document has grown to %.0f bytes in a full budget", sizeBytes)
+	}
 	knownbug.ExpectFailure(t, symptom)
 }
 
-func TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime(t *testing.T) {
+type spillDirectory struct {
+	path      string
+	openCount atomic.Int64
+}
+
+type countedSpillFile struct {
+	*os.File
+	directory *spillDirectory
+}
+
+func (d *spillDirectory) createFile() (yjsocket.SpillFile, error) {
+	d.openCount.Add(1)
+	file, err := os.CreateTemp(d.path, "")
+	return countedSpillFile{file, d}, err
+}
+
+func (f countedSpillFile) Close() error {
+	f.directory.openCount.Add(-1)
+	return f.File.Close()
+}
+
+func TestStopSavesASpilledChange(t *testing.T) {
+	loop, directory := capacitytest.NewLoop(), &spillDirectory{path: t.TempDir()}
+	f := startFixture(t, gateway.Config{Gate: loop.Gate, CreateSpillFile: directory.createFile})
+	f.postEdits(storedEdit)
+	change := encodeInsertion(1, 4, strings.Repeat("x", savedUpdateBytes))
+	release := f.holdWithoutMemory(loop, change)
+	f.waitUntil("the change is spilled", func() bool { return directory.openCount.Load() > 0 })
+	release()
+	saved := f.stopGateway()
+	f.appendWithoutGateway(offlineEdit)
+	f.resumeUpdates(yjsocket.Limits{}, saved)
+	f.requireStored(storedEdit, offlineEdit, change)
+}
+
+// holdWithoutRoomMemory returns an error unless a held change is stored in a document with largeEdits, while half of the budget is in use.
+func holdWithoutRoomMemory(t *testing.T, retryTimeout time.Duration, largeEdits ...[]byte) (symptom error) {
 	loop := capacitytest.NewLoop()
 	f := startFixture(t, gateway.Config{})
-	f.postEdits(storedEdit, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/2)))
+	f.postEdits(storedEdit)
+	f.postEdits(largeEdits...)
 	loop.SetMemory(smallBudgetBytes, 0)
 	loop.Reserve(admission.Read, smallBudgetBytes/2)
 	outage := &outageService{Service: f.service, ended: make(chan struct{})}
-	f = f.startGateway(gateway.Config{Service: outage, Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: 2 * time.Second}})
+	f = f.startGateway(gateway.Config{Service: outage, Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: retryTimeout}})
 	f.sendAndLeave(yjs.StateVector{1: 3}, offlineEdit)
 	close(outage.ended)
-	f.waitUntil("the retries have ended", func() bool { return loop.GetReservedBytes(admission.Edit) == 0 })
-	var symptom error
-	if seq := f.service.ReadAll(documentID).Seq; seq < 3 {
+	f.waitUntil("the retries have ended", func() bool { return f.GetYjsHandler().CountWriters() == 0 })
+	if seq := f.service.ReadAll(documentID).Seq; seq < uint64(2+len(largeEdits)) {
 		symptom = fmt.Errorf("the document has seq %d without the held change", seq)
 	}
 	loop.Release(admission.Read, smallBudgetBytes/2)
 	loop.SetMemory(1<<30, 0)
-	knownbug.ExpectFailure(t, symptom)
+	return symptom
+}
+
+func TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime(t *testing.T) {
+	require.NoError(t, holdWithoutRoomMemory(t, 2*time.Second, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/2))))
+}
+
+func TestOnlyReloadNeedsNoHeadroom(t *testing.T) {
+	require.NoError(t, holdWithoutRoomMemory(t, time.Hour, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/8))))
+}
+
+func TestHeldChangeIsStoredInADocumentThatExceedsTheWholeBudget(t *testing.T) {
+	var edits [][]byte
+	for index := range 16 {
+		edits = append(edits, encodeInsertion(2+index, 0, strings.Repeat("x", smallBudgetBytes)))
+	}
+	knownbug.ExpectFailure(t, holdWithoutRoomMemory(t, 2*time.Second, edits...))
+}
+
+// overloadedService refuses each subscription with overloaded until ended is closed.
+type overloadedService struct {
+	service.Service
+	ended chan struct{}
+}
+
+func (s overloadedService) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	for isRefused := !options.SkipHistory; isRefused; {
+		select {
+		case <-s.ended:
+			isRefused = false
+		case <-time.After(10 * time.Millisecond):
+			listener.HandleError(wire.NewError(wire.ErrorCode_ERROR_CODE_OVERLOADED, "injected"))
+		}
+	}
+	return s.Service.Open(options, listener)
+}
+
+func TestHeldChangeIsStoredAfterAnOverloadThatOutlastsTheRetryTimeout(t *testing.T) {
+	const retryTimeout = 2 * time.Second
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(storedEdit)
+	overload := overloadedService{f.service, make(chan struct{})}
+	f = f.startGateway(gateway.Config{Service: overload, YjsLimits: yjsocket.Limits{RetryTimeout: retryTimeout}})
+	f.sendAndLeave(yjs.StateVector{1: 3}, offlineEdit)
+	time.Sleep(2 * retryTimeout)
+	close(overload.ended)
+	f.requireStored(storedEdit, offlineEdit)
+}
+
+func TestChangeIsStoredAlthoughTheNodeAdmitsNoEditForTheRetryTimeout(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	f := startFixture(t, gateway.Config{Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: 2 * time.Second}})
+	f.postEdits(storedEdit)
+	author := f.dialClient()
+	author.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+	author.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+	defer exhaustMemory(loop)()
+	author.sendMessage(yjs.MessageUpdate, offlineEdit)
+	f.waitForSeq(2)
 }

@@ -3,6 +3,7 @@ package yjsocket
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -40,6 +41,11 @@ type inbox struct {
 	knownSeq atomic.Uint64
 	// historyID is 0 until the subscription opens, which precedes all content of the room.
 	historyID atomic.Uint64
+	// headSeq is the document's last seq when the subscription opened.
+	headSeq                             atomic.Uint64
+	receivedPageCount, appliedPageCount atomic.Int64
+	// overloadedAt is the time of the subscription's last error with the code overloaded, or nil.
+	overloadedAt atomic.Pointer[time.Time]
 
 	tasks   *nonblocking.TaskQueue
 	process func()
@@ -71,6 +77,7 @@ func (i *inbox) takeEvents() (taken events, found bool) {
 
 func (i *inbox) HandlePage(page *wire.Page) (acceptsMore bool) {
 	i.knownSeq.Store(page.Seq)
+	i.receivedPageCount.Add(1)
 	i.updateEvents(func(pending *events) {
 		pending.pages = append(pending.pages, page)
 		pending.pageBytes += page.SizeVT()
@@ -91,6 +98,9 @@ func (i *inbox) HandlePresence(changes []*wire.Presence) {
 }
 
 func (i *inbox) HandleError(failure *wire.Error) {
+	if failure.Code == wire.ErrorCode_ERROR_CODE_OVERLOADED {
+		i.overloadedAt.Store(new(time.Now()))
+	}
 	// The session retries by itself. Only a client that leaves an isolated site can do better.
 	if !failure.IsRetryable() || failure.Code == wire.ErrorCode_ERROR_CODE_SITE_ISOLATED {
 		i.updateEvents(func(pending *events) { pending.failure = failure })
@@ -99,6 +109,7 @@ func (i *inbox) HandleError(failure *wire.Error) {
 
 func (i *inbox) HandleOpened(head *wire.Page, _ service.RouteStatistics) {
 	i.knownSeq.Store(head.Seq)
+	i.headSeq.Store(head.Seq)
 	i.historyID.Store(head.HistoryId)
 	header := &wire.Page{HistoryId: head.HistoryId, SnapshotIndex: head.SnapshotIndex}
 	i.updateEvents(func(pending *events) { pending.head = header })

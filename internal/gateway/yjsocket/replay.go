@@ -2,6 +2,8 @@ package yjsocket
 
 import (
 	"cmp"
+	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,25 +44,31 @@ type replay struct {
 	storedHeldCount int
 	// wasOverloaded is set if the room has failed with overloaded during the last pass.
 	wasOverloaded bool
-	// hasAbandonedLoad is set once room.hasAbandonedLoad was.
+	// wasUnreadable is set if a read of the file has failed during the last pass.
+	wasUnreadable bool
+	// isUnbatched is set once a full document has refused a batch. A later update may undo it.
+	isUnbatched bool
+	// hasAbandonedLoad is set once room.abandonedBytes has exceeded largeBatchBytes.
 	hasAbandonedLoad bool
 }
 
-func (r *replay) getRemainingBytes() int64 {
-	return r.record.accepted.sizeBytes + r.record.held.sizeBytes
-}
+func (r FileRecord) getRemainingBytes() int64 { return r.accepted.sizeBytes + r.held.sizeBytes }
 
-func (r *replay) isFinished() bool { return r.getRemainingBytes() == 0 }
+func (r *replay) isFinished() bool { return r.record.getRemainingBytes() == 0 }
 
 // ResumeUpdates continues the retries of an earlier process, and calls done if they end before Shutdown does. It does not block.
-func (h *Handler) ResumeUpdates(records []FileRecord, done func()) {
+// It calls onProgress, also after done, when records have finished whose content must leave the file.
+func (h *Handler) ResumeUpdates(records []FileRecord, onProgress, done func()) {
 	replays := make([]replay, len(records))
 	for index, record := range records {
 		replays[index].record = record
 	}
 	h.setReplays(replays)
 	p := &replayer{handler: h, limitBytes: int64(min(h.config.Gate.GetCapacityBytes()/replayShare, maxReplayBytes))}
+	passesEnded := make(chan struct{})
+	go h.reportProgress(len(records), passesEnded, onProgress)
 	go func() {
+		defer close(passesEnded)
 		// A held update may depend on any other record, so the records are discarded only after a pass
 		// with the whole Limits.RetryTimeout has stored nothing. The shorter passes keep the records
 		// that must wait from delaying the others for that long.
@@ -70,8 +78,8 @@ func (h *Handler) ResumeUpdates(records []FileRecord, done func()) {
 			}
 		}
 		if h.ctx.Err() == nil {
-			// A document that does not fit into the memory budget may fit at the next start.
-			h.setReplays(slices.DeleteFunc(slices.Clone(replays), func(r replay) bool { return !r.wasOverloaded }))
+			// A document that does not fit into the memory budget may fit at the next start, and a read may succeed.
+			h.setReplays(slices.DeleteFunc(slices.Clone(replays), func(r replay) bool { return !r.wasOverloaded && !r.wasUnreadable }))
 			done()
 		}
 	}()
@@ -96,7 +104,10 @@ func (p *replayer) runPass(replays []replay, timeout time.Duration) (hasProgress
 		if !r.isFinished() && memory.Acquire(p.handler.ctx, sizeBytes) == nil {
 			workers.Go(func() {
 				defer memory.Release(sizeBytes)
-				if err := p.resumeConnection(r, timeout); err != nil {
+				err := p.resumeConnection(r, timeout)
+				_, isInvalid := errors.AsType[*protocol.Error](err)
+				r.wasUnreadable = err != nil && !isInvalid && !errors.Is(err, ErrDamagedFile)
+				if err != nil {
 					p.handler.config.Logger.Warn("a saved y-websocket update is unreadable", "error", err)
 				}
 			})
@@ -138,9 +149,9 @@ func (p *replayer) attemptBatches(r *replay, header *UnstoredUpdates, timeout ti
 	h.compactor.addWriter(header.DocumentID)
 	defer h.compactor.removeWriter(header.DocumentID)
 	for {
-		previousBytes := r.getRemainingBytes()
+		previousBytes := r.record.getRemainingBytes()
 		err := p.attemptBatch(r, header, timeout)
-		if err != nil || r.isFinished() || r.getRemainingBytes() == previousBytes || h.ctx.Err() != nil {
+		if err != nil || r.isFinished() || r.record.getRemainingBytes() == previousBytes || h.ctx.Err() != nil {
 			return err
 		}
 	}
@@ -160,7 +171,7 @@ func (p *replayer) attemptBatch(r *replay, header *UnstoredUpdates, timeout time
 	c.sequencer.retryTimeout = timeout
 	defer func() {
 		r.wasOverloaded = r.wasOverloaded || c.room.failure.Load().GetCode() == protocol.CodeOverloaded
-		r.hasAbandonedLoad = r.hasAbandonedLoad || c.room.hasAbandonedLoad.Load()
+		r.hasAbandonedLoad = r.hasAbandonedLoad || c.room.abandonedBytes.Load() > largeBatchBytes
 	}()
 	defer c.closeDocument()
 	defer c.closeWithError(nil)
@@ -188,28 +199,39 @@ func (p *replayer) replayBatch(r *replay, c *connection, header *UnstoredUpdates
 	} else if header.Claimed != nil {
 		c.sequencer.handleStep1(header.Claimed)
 	}
-	// The sequencer accepts a sync step 2 without checking its dependencies again.
-	updates, messageType := &r.record.accepted, yjs.MessageSyncStep2
-	if updates.sizeBytes == 0 {
-		updates, messageType = &r.record.held, yjs.MessageUpdate
+	rest, updateCount, limitBytes := r.record, 0, p.limitBytes
+	if r.isUnbatched {
+		limitBytes = math.MaxInt64
 	}
-	updateCount := 0
-	rest, err := updates.readBatch(p.limitBytes, func(data []byte) error {
-		updateCount++
-		// After a retryable failure, the update is held without a reservation.
-		if failure := c.handleUpdate(messageType, data); failure != nil && !failure.Retryable {
-			return failure
-		}
-		return nil
-	})
+	replayUpdates := func(updates *fileRange, messageType yjs.MessageType) (err error) {
+		*updates, err = updates.readBatch(limitBytes, func(data []byte) error {
+			updateCount++
+			// After a retryable failure, the update is held without a reservation.
+			if failure := c.handleUpdate(messageType, data); failure != nil && !failure.Retryable {
+				return failure
+			}
+			return nil
+		})
+		return err
+	}
+	// The sequencer accepts a sync step 2 without checking its dependencies again.
+	err := replayUpdates(&rest.accepted, yjs.MessageSyncStep2)
+	if err == nil && (updateCount == 0 || r.isUnbatched) {
+		err = replayUpdates(&rest.held, yjs.MessageUpdate)
+	}
 	c.finishBatch = func(unstored *UnstoredUpdates, isResumable bool) {
 		r.historyID = unstored.HistoryID
 		switch storedCount := updateCount - len(unstored.Held); {
+		case c.appender.isDocumentFull && rest.getRemainingBytes() > 0:
+			if !r.isUnbatched {
+				r.isUnbatched = true
+				p.hasProgressed.Store(true)
+			}
 		case !isResumable:
 			r.record = FileRecord{}
 		case err != nil || len(unstored.Accepted) > 0:
 		case storedCount == updateCount:
-			*updates, r.storedHeldCount = rest, 0
+			r.record, r.storedHeldCount = rest, 0
 			p.hasProgressed.Store(true)
 		case storedCount > r.storedHeldCount:
 			r.storedHeldCount = storedCount

@@ -76,7 +76,7 @@ func TestReplayReadsOneBatchAtATimeAndAStopKeepsTheRest(t *testing.T) {
 				}
 			})
 			restarted := f.startSmallGateway(yjsocket.Limits{})
-			restarted.GetYjsHandler().ResumeUpdates(records, func() {})
+			restarted.GetYjsHandler().ResumeUpdates(records, func() {}, func() {})
 			f.waitUntil("an append fails", func() bool { return appendCount.Load() > storedCount })
 			saved = restarted.stopGateway()
 			require.Less(t, file.readBytes.Load(), int64(smallBudgetBytes/2))
@@ -102,7 +102,7 @@ func TestSavedUpdatesThatDependOnLaterRecordsAreStored(t *testing.T) {
 	slices.SortFunc(saved, func(a, b yjsocket.Record) int { return getClock(b) - getClock(a) })
 	f.appendWithoutGateway(offlineEdit)
 	restarted, done := f.startSmallGateway(yjsocket.Limits{RetryTimeout: 5 * time.Second}), make(chan struct{})
-	restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() { close(done) })
+	restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() {}, func() { close(done) })
 	<-done
 	require.Empty(t, restarted.stopGateway())
 	f.requireStored(expected...)
@@ -120,7 +120,7 @@ func TestSavedUpdateOfADocumentThatExceedsTheBudgetIsKeptForTheNextStart(t *test
 	loop.Reserve(admission.Read, smallBudgetBytes/2)
 	restarted := f.startGateway(gateway.Config{Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: 2 * time.Second}})
 	done := make(chan struct{})
-	restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() { close(done) })
+	restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() {}, func() { close(done) })
 	<-done
 	f.resumeUpdates(yjsocket.Limits{}, restarted.stopGateway())
 	f.requireStored(storedEdit, large, offlineEdit, laterChanges["replacement"])

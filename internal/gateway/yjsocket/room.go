@@ -38,6 +38,13 @@ type room struct {
 	appendingCount atomic.Int64
 	// failure is set when the room has closed its members. It accepts no new ones.
 	failure atomic.Pointer[protocol.Error]
+	// loadEnded is closed when isLoaded or failure is set, or the document is not found.
+	loadEnded chan struct{}
+	isLoaded  atomic.Bool
+	// abandonedBytes is the size at which the memory budget has refused the room before hadCurrentMember was set.
+	abandonedBytes atomic.Int64
+	// exceedsCapacity is set if a reload that mayExceedBudget has failed, because a part of its document exceeds the whole budget.
+	exceedsCapacity atomic.Bool
 
 	// processInbox owns these fields. subscription is nil while the document does not exist.
 	subscription        service.Session
@@ -59,8 +66,6 @@ type room struct {
 	joining          map[*connection]struct{}
 	isRenewalDue     bool
 	hadCurrentMember bool
-	// hasAbandonedLoad is set if the memory budget has refused a large room before hadCurrentMember was.
-	hasAbandonedLoad atomic.Bool
 	// hadWriter permits compaction: a read-only token must cause no write.
 	hadWriter bool
 	// bytesUntilCheck must be appended or deleted before the saving of a compaction is computed again.
@@ -73,7 +78,7 @@ func newRoom(h *Handler, documentID string) *room {
 	slice := nonblocking.StartTimeSlice(maxBatchInterval)
 	r := &room{
 		handler: h, documentID: documentID,
-		released:  make(chan struct{}),
+		released: make(chan struct{}), loadEnded: make(chan struct{}),
 		awareness: newAwarenessTable(h.config.Limits.AwarenessTimeout), members: map[*connection]struct{}{},
 		bytesUntilCheck: minSavingBytes,
 		history:         history{document: yjs.Document{Yield: slice.YieldIfExpired}},
@@ -106,6 +111,7 @@ func (r *room) processInbox() {
 		}
 		startedAt := time.Now()
 		interval := r.processEvents(batch)
+		r.inbox.appliedPageCount.Add(int64(len(batch.pages)))
 		if r.hasEnded = r.failure.Load() != nil || r.isReleased(); r.hasEnded {
 			r.keepaliveTimer.Stop()
 			r.closeSubscription()
@@ -135,7 +141,8 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 		r.subscription.Resume()
 	}
 	// The subscription races with the first writer's session, which creates the document.
-	if batch.failure.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_FOUND {
+	isMissing := batch.failure.GetCode() == wire.ErrorCode_ERROR_CODE_NOT_FOUND
+	if isMissing {
 		r.closeSubscription()
 		batch.failure = nil
 	}
@@ -175,6 +182,11 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 	} else if failure := r.chargeMemory(isAdmitted); failure != nil {
 		r.abandonLoad()
 		r.closeMembers(failure)
+	} else if r.hasReachedHead() {
+		r.isLoaded.Store(true)
+	}
+	if (isMissing || r.isLoaded.Load() || r.failure.Load() != nil) && r.getLoadSignal() != nil {
+		close(r.loadEnded)
 	}
 	for c := range r.joining {
 		worker.Yield()
@@ -187,6 +199,11 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 		return 0
 	}
 	return min(time.Duration(len(r.members))*intervalPerMember, maxBatchInterval)
+}
+
+// hasReachedHead reports whether the room has every edit that preceded its subscription. It requires room.mutex.
+func (r *room) hasReachedHead() bool {
+	return r.head != nil && r.history.seq >= r.inbox.headSeq.Load()
 }
 
 func (r *room) applyPage(page *wire.Page, worker *capacity.Worker) {

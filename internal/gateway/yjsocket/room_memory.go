@@ -15,9 +15,6 @@ const maxUnadmittedBytes = 4 << 20
 // compactionWaitTimeout leaves an open time to be refused within service.RequestTimeout.
 const compactionWaitTimeout = 4 * time.Second
 
-// reloadTimeout is how long one room that loads again delays the next.
-const reloadTimeout = 5 * time.Second
-
 // reservePages reserves addedBytes, and waits for them while background work holds memory. A writer that
 // reconnects meets the compaction that its own departure has started.
 func (r *room) reservePages(addedBytes int) (isReserved bool) {
@@ -55,31 +52,19 @@ func (r *room) chargeMemory(isAdmitted bool) (failure *protocol.Error) {
 		r.admittedBytes = min(r.admittedBytes, sizeBytes)
 	} else if failure = r.memory.TryResize(sizeBytes); failure == nil {
 		r.admittedBytes = sizeBytes
+	} else if r.admitReload(sizeBytes) {
+		r.memory.Resize(sizeBytes)
+		failure = nil
 	}
 	r.handler.roomBytes.Add(int64(r.memory.GetSizeBytes() - previousBytes))
 	return failure
 }
 
-// abandonLoad frees a large history that no member has received. A connection with held updates would
+// abandonLoad frees a history that no member has received. A connection with held updates would
 // otherwise keep it in memory during their retries. It requires room.mutex.
 func (r *room) abandonLoad() {
-	if h := &r.history; !r.hadCurrentMember && h.document.MemoryBytes() > largeBatchBytes {
+	if h := &r.history; !r.hadCurrentMember {
+		r.abandonedBytes.Store(int64(h.document.MemoryBytes()))
 		h.document, h.seq, h.storedBytes = yjs.Document{Yield: h.document.Yield, KeepsDeleted: h.document.KeepsDeleted}, 0, 0
-		r.hasAbandonedLoad.Store(true)
 	}
-}
-
-// reacquireRoom is acquireRoom for the document of failed, or returns nil if the caller must try again later.
-// Abandoned loads are repeated one at a time, because together they would exhaust the memory budget again.
-func (h *Handler) reacquireRoom(failed *room) *room {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if open := h.rooms[failed.documentID]; !failed.hasAbandonedLoad.Load() || open != nil && open.failure.Load() == nil {
-		return h.acquireRoomLocked(failed.documentID)
-	}
-	if h.reloadingRoom != nil && h.reloadingRoom.failure.Load() == nil && time.Since(h.reloadedAt) < reloadTimeout {
-		return nil
-	}
-	h.reloadingRoom, h.reloadedAt = h.acquireRoomLocked(failed.documentID), time.Now()
-	return h.reloadingRoom
 }

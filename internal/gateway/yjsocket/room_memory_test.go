@@ -2,6 +2,7 @@ package yjsocket
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -29,12 +30,31 @@ func TestRoomsThatExceedTheBudgetFreeTheirHistoriesAndReloadOneAtATime(t *testin
 		require.Empty(t, failed.getStateVector())
 	}
 	loop.SetMemory(1<<30, 0)
-	reloading := h.reacquireRoom(first)
-	require.True(t, reloading != nil && h.reacquireRoom(second) == nil)
-	h.releaseRoom(reloading)
-	reloading = h.reacquireRoom(second)
-	require.NotNil(t, reloading)
-	h.releaseRoom(reloading)
+	require.NoError(t, h.reloadSlots.Acquire(t.Context(), 1))
+	reloads := []*reload{h.requestReload(first, true, false), h.requestReload(second, true, false)}
+	require.Same(t, reloads[0], h.requestReload(first, true, false))
+	select {
+	case <-reloads[0].started:
+		require.FailNow(t, "the first room reloads beside another one")
+	case <-reloads[1].started:
+		require.FailNow(t, "the second room reloads beside another one")
+	case <-time.After(retryDelay):
+	}
+	h.reloadSlots.Release(1)
+	for _, queued := range append(reloads, reloads[0]) {
+		<-queued.started
+		h.releaseRoom(queued.room)
+	}
+	require.True(t, reloads[0].room.isReleased() && reloads[1].room.isReleased())
+}
+
+func TestSmallRoomThatExceedsTheBudgetFreesItsHistory(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	failed := newRoom(New(Config{Gate: loop.Gate, Service: servicetest.New(t), Registerer: prometheus.NewRegistry()}), "notes")
+	loop.SetMemory(1<<20, 1<<20)
+	failed.processEvents(events{pages: []*wire.Page{{Seq: 2, Edits: []*wire.Edit{{Seq: 1, Data: yjstest.EncodeInsertion(1, 0, "x")}}}}})
+	require.NotNil(t, failed.failure.Load())
+	require.Empty(t, failed.getStateVector())
 }
 
 func TestQueuedRoomsReloadFasterThanOnePerCheckInterval(t *testing.T) {
@@ -48,7 +68,7 @@ func TestQueuedRoomsReloadFasterThanOnePerCheckInterval(t *testing.T) {
 		c := h.newConnection(fmt.Sprint(index))
 		c.room = newRoom(h, fmt.Sprint(index))
 		c.room.failure.Store(capacity.ErrNoMemory)
-		c.room.hasAbandonedLoad.Store(true)
+		c.room.abandonedBytes.Store(math.MaxInt64)
 		s := newSequencer(c)
 		s.held, s.memory, s.timer = [][]byte{emptyUpdate}, h.config.Gate.NewReservation(admission.Edit), time.NewTimer(time.Hour)
 		go func() {

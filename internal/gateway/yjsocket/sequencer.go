@@ -1,7 +1,6 @@
 package yjsocket
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -84,11 +83,8 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 			return nil
 		}
 	}
-	if len(s.held) == 0 {
-		s.memory, s.timer = c.handler.config.Gate.NewReservation(admission.Edit), time.AfterFunc(heldCheckInterval, s.checkHeld)
-	}
 	data := update.Encode()
-	s.held = append(s.held, data)
+	s.holdUpdates(data)
 	if !s.isAnswerDue {
 		s.isAnswerDue = true
 		c.sendMessage(yjs.MessageSyncStep1, s.room.getStateVector().Encode())
@@ -98,6 +94,13 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 		return capacity.ErrNoMemory
 	}
 	return s.memory.TryResize(sizeBytes)
+}
+
+func (s *sequencer) holdUpdates(updates ...[]byte) {
+	if len(s.held) == 0 {
+		s.memory, s.timer = s.connection.handler.config.Gate.NewReservation(admission.Edit), time.AfterFunc(heldCheckInterval, s.checkHeld)
+	}
+	s.held = append(s.held, updates...)
 }
 
 func (s *sequencer) checkHeld() {
@@ -113,50 +116,17 @@ func (s *sequencer) checkHeld() {
 func (s *sequencer) finish() *UnstoredUpdates {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	var spilled *spilledUpdates
 	if len(s.held) > 0 {
-		s.retryHeld()
+		spilled = s.retryHeld()
 	}
-	unstored := &UnstoredUpdates{Claimed: s.claimed, IsOrdered: s.isOrdered}
-	if len(s.held) > 0 && (s.connection.handler.ctx.Err() != nil || s.connection.finishBatch != nil) {
+	unstored := &UnstoredUpdates{Claimed: s.claimed, IsOrdered: s.isOrdered, spilled: spilled}
+	if spilled != nil || len(s.held) > 0 && (s.connection.handler.ctx.Err() != nil || s.connection.finishBatch != nil) {
 		s.connection.appender.recordHistory(s.room.inbox.historyID.Load())
 		unstored.Held = s.held
 	}
 	s.clearHeld()
 	return unstored
-}
-
-// retryHeld waits up to retryTimeout for the content that the held updates follow. Even a current room
-// may lack it, because any node may still be retrying the updates of the client's previous connection.
-func (s *sequencer) retryHeld() {
-	h := s.connection.handler
-	ctx, cancel := context.WithTimeout(h.ctx, s.retryTimeout)
-	defer cancel()
-	excess := h.newExcessReservation()
-	defer excess.Release()
-	s.reserveHeld(excess)
-	releaseReplacement := func() {}
-	defer func() { releaseReplacement() }()
-	for delay := retryDelay; !s.acceptHeldIfComplete(); delay = min(2*delay, heldCheckInterval) {
-		s.reserveHeld(excess)
-		switch failure := s.room.failure.Load(); {
-		case failure == nil:
-			s.room.inbox.updateEvents(func(pending *events) { pending.mayBeCreated = true })
-		case !failure.Retryable:
-			return
-		default:
-			if replacement := h.reacquireRoom(s.room); replacement != nil {
-				releaseReplacement()
-				s.room, releaseReplacement = replacement, func() { h.releaseRoom(replacement) }
-			} else {
-				delay = retryDelay // The queued connections poll together, so only one room would load in each delay.
-			}
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 // reserveHeld repeats a reservation that has failed in handleUpdate. excess covers the bytes that still do not fit.

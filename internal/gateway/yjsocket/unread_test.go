@@ -2,7 +2,6 @@ package yjsocket_test
 
 import (
 	"bytes"
-	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func TestStopSavesTheUpdatesBehindAFullWindow(t *testing.T) {
@@ -36,9 +34,5 @@ func TestStopSavesTheUpdatesBehindAFullWindow(t *testing.T) {
 	var file bytes.Buffer
 	require.NoError(t, yjsocket.WriteRecords(&file, f.stopGateway()))
 	require.Greater(t, file.Len(), pasteBytes)
-	var symptom error
-	if !bytes.Contains(file.Bytes(), []byte("marker")) {
-		symptom = errors.New("the saved updates lack the last one")
-	}
-	knownbug.AllowFailure(t, symptom)
+	require.True(t, bytes.Contains(file.Bytes(), []byte("marker")), "the saved updates lack the last one")
 }

@@ -21,6 +21,8 @@ type UnstoredUpdates struct {
 	IsOrdered bool
 	// Accepted has passed the sequencer, in this order, and may be stored in part. Held follows it.
 	Accepted, Held [][]byte
+	// spilled replaces Held, unless it is nil.
+	spilled *spilledUpdates
 }
 
 // recordDiscarded appends edits to interrupted if Shutdown has ended their retries.
@@ -38,10 +40,13 @@ func (a *appender) recordDiscarded(interrupted *[][]byte, edits ...[]byte) {
 func (c *connection) finishWriting() {
 	h, a := c.handler, c.appender
 	defer h.writerCount.Add(-1)
+	c.sequencer.mutex.Lock()
+	a.enqueueDeferred()
+	c.sequencer.mutex.Unlock()
 	unstored := c.sequencer.finish()
 	a.waitUntilFinished()
 	unstored.Accepted = slices.Concat(a.interruptedEdits, a.unqueuedEdits)
-	isResumable := !a.hasLostEdits && (c.finishBatch != nil || len(unstored.Accepted)+len(unstored.Held) > 0)
+	isResumable := !a.hasLostEdits && (c.finishBatch != nil || unstored.spilled != nil || len(unstored.Accepted)+len(unstored.Held) > 0)
 	if isResumable {
 		a.recordHistory(c.room.inbox.historyID.Load())
 		isResumable = a.checkHistory() == nil
@@ -66,11 +71,7 @@ func (h *Handler) ListUnstoredUpdates(ctx context.Context) (records []Record) {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for index := range h.replays {
-		if r := &h.replays[index]; !r.isFinished() {
-			records = append(records, r.record)
-		}
-	}
+	records = h.listUnfinishedRecords()
 	// Adjacent records are replayed concurrently, so those of one document share its room.
 	slices.SortStableFunc(h.unstored, func(a, b *UnstoredUpdates) int { return cmp.Compare(a.DocumentID, b.DocumentID) })
 	for _, unstored := range h.unstored {

@@ -18,7 +18,8 @@ import (
 // Each update follows its length.
 const updateLengthBytes = 4
 
-var errDamagedFile = errors.New("the file has an incorrect checksum or length")
+// ErrDamagedFile reports content that a later read cannot recover.
+var ErrDamagedFile = errors.New("the file has an incorrect checksum or length")
 
 type recordPrefix struct {
 	HeaderBytes, AcceptedBytes, HeldBytes int64
@@ -70,12 +71,29 @@ func (u *UnstoredUpdates) writeRecord(output io.Writer) error {
 	if err := gob.NewEncoder(&header).Encode(fields); err != nil {
 		return err
 	}
-	computeFileBytes := func(updates [][]byte) int64 { return int64(sumLengths(updates) + len(updates)*updateLengthBytes) }
 	updates := slices.Concat(u.Accepted, u.Held)
 	prefix := recordPrefix{int64(header.Len()), computeFileBytes(u.Accepted), computeFileBytes(u.Held), int64(computeHeldBytes(updates...))}
+	var spilled fileRange
+	if u.spilled != nil {
+		spilled = u.spilled.content
+		prefix.HeldBytes += spilled.sizeBytes
+		prefix.MemoryBytes += int64(u.spilled.memoryBytes)
+	}
 	if err := writeWithPrefix(output, prefix, &header); err != nil {
 		return err
 	}
+	if err := writeUpdates(output, updates); err != nil || u.spilled == nil {
+		return err
+	}
+	_, err := io.Copy(output, spilled.newReader())
+	return err
+}
+
+func computeFileBytes(updates [][]byte) int64 {
+	return int64(sumLengths(updates) + len(updates)*updateLengthBytes)
+}
+
+func writeUpdates(output io.Writer, updates [][]byte) error {
 	for _, data := range updates {
 		if err := writeWithPrefix(output, uint32(len(data)), bytes.NewReader(data)); err != nil {
 			return err
@@ -100,13 +118,19 @@ func writeWithPrefix(output io.Writer, prefix any, content io.Reader) error {
 // ReadRecords verifies the checksum of the whole file, and keeps no update in memory. The result reads from file.
 func ReadRecords(file io.ReaderAt, sizeBytes int64) (records []FileRecord, err error) {
 	rest, trailer := fileRange{file, 0, sizeBytes}.splitAt(max(0, sizeBytes-crc32.Size))
+	if rest.sizeBytes == 0 {
+		return nil, ErrDamagedFile
+	}
 	checksum := crc32.NewIEEE()
 	if _, err := io.Copy(checksum, rest.newReader()); err != nil {
 		return nil, err
 	}
 	var expected uint32
-	if err := binary.Read(trailer.newReader(), binary.BigEndian, &expected); err != nil || expected != checksum.Sum32() || rest.sizeBytes == 0 {
-		return nil, errors.Join(errDamagedFile, err)
+	if err := binary.Read(trailer.newReader(), binary.BigEndian, &expected); err != nil {
+		return nil, err
+	}
+	if expected != checksum.Sum32() {
+		return nil, ErrDamagedFile
 	}
 	for rest.sizeBytes > 0 {
 		var prefix recordPrefix
@@ -143,7 +167,7 @@ func (r fileRange) readBatch(limitBytes int64, handle func(data []byte) error) (
 			break
 		}
 		if _, rest = rest.splitAt(updateLengthBytes + sizeBytes); rest.sizeBytes < 0 {
-			return r, errDamagedFile
+			return r, ErrDamagedFile
 		}
 		data := make([]byte, length)
 		if _, err := io.ReadFull(input, data); err != nil {

@@ -34,7 +34,7 @@ func (f *fixture) saveRecords(saved []yjsocket.Record) []yjsocket.FileRecord {
 func (f *fixture) resumeUpdates(limits yjsocket.Limits, saved []yjsocket.Record) {
 	require.Len(f.t, saved, 1)
 	restarted, done := f.startGateway(gateway.Config{YjsLimits: limits}), make(chan struct{})
-	restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() { close(done) })
+	restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() {}, func() { close(done) })
 	<-done
 	require.Empty(f.t, restarted.stopGateway())
 }
@@ -98,7 +98,7 @@ func TestHeldChangeWaitsForTheOfflineEditsAcrossRestarts(t *testing.T) {
 			saved := f.stopGateway()
 			for _, health := range []*wire.Error{nil, wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "injected")} {
 				restarted := f.startGateway(gateway.Config{CheckHealth: func() *wire.Error { return health }})
-				restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() {})
+				restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() {}, func() {})
 				time.Sleep(settleDelay)
 				saved = restarted.stopGateway()
 			}

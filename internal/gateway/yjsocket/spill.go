@@ -1,0 +1,105 @@
+package yjsocket
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"math"
+	"sync"
+)
+
+const (
+	// minSpillBytes is the size from which held updates need more memory than the rest of their connection.
+	minSpillBytes = 4 << 10
+	// spillFileBytes is the size at which the next file starts. A file is closed when its last updates are released.
+	spillFileBytes    = 64 << 20
+	maxSpillFileCount = 32
+	// maxRestoredCount connections at once have their spilled updates in memory.
+	maxRestoredCount = 8
+)
+
+var errSpillLimit = errors.New("maxSpillFileCount files are open")
+
+// SpillFile is a temporary file whose space Close frees.
+type SpillFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+}
+
+// spiller keeps the held updates of closed connections on disk while the node is short of memory.
+type spiller struct {
+	createFile   func() (SpillFile, error)
+	restoreSlots chan struct{}
+
+	mutex sync.Mutex
+	// current receives the next updates, unless it is nil or full.
+	current   *sharedSpillFile
+	fileCount int
+}
+
+type sharedSpillFile struct {
+	SpillFile
+	sizeBytes      int64
+	referenceCount int
+}
+
+// spilledUpdates locates the held updates of one connection, in the format of writeUpdates.
+type spilledUpdates struct {
+	shared                   *sharedSpillFile
+	content                  fileRange
+	updateCount, memoryBytes int
+}
+
+// spillUpdates must be followed by releaseUpdates, unless it fails.
+func (p *spiller) spillUpdates(updates [][]byte) (*spilledUpdates, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.current == nil || p.current.sizeBytes >= spillFileBytes {
+		if p.fileCount == maxSpillFileCount {
+			return nil, errSpillLimit
+		}
+		file, err := p.createFile()
+		if err != nil {
+			return nil, err
+		}
+		p.current = &sharedSpillFile{SpillFile: file}
+		p.fileCount++
+	}
+	shared := p.current
+	content := fileRange{shared, shared.sizeBytes, computeFileBytes(updates)}
+	output := bufio.NewWriter(io.NewOffsetWriter(shared, content.offset))
+	if err := errors.Join(writeUpdates(output, updates), output.Flush()); err != nil {
+		p.closeIfUnused(shared)
+		return nil, err
+	}
+	shared.sizeBytes += content.sizeBytes
+	shared.referenceCount++
+	return &spilledUpdates{shared, content, len(updates), computeHeldBytes(updates...)}, nil
+}
+
+func (p *spiller) releaseUpdates(spilled *spilledUpdates) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	spilled.shared.referenceCount--
+	p.closeIfUnused(spilled.shared)
+}
+
+func (p *spiller) closeIfUnused(shared *sharedSpillFile) {
+	if shared.referenceCount > 0 {
+		return
+	}
+	_ = shared.Close() // Its content is no longer needed.
+	p.fileCount--
+	if p.current == shared {
+		p.current = nil
+	}
+}
+
+func (s *spilledUpdates) readUpdates() (updates [][]byte, err error) {
+	_, err = s.content.readBatch(math.MaxInt64, func(data []byte) error {
+		updates = append(updates, data)
+		return nil
+	})
+	return updates, err
+}
