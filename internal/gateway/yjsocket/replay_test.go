@@ -17,6 +17,8 @@ import (
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
+	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
 const (
@@ -108,6 +110,15 @@ func TestSavedUpdatesThatDependOnLaterRecordsAreStored(t *testing.T) {
 	f.requireStored(expected...)
 }
 
+// singleBatchService gives a room its head and its first page in one batch. A room that has
+// processed its head alone may grow by 4 MiB without admission.
+type singleBatchService struct{ *servicetest.Service }
+
+func (s singleBatchService) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	defer s.Run(func() {})
+	return s.Service.Open(options, listener)
+}
+
 func TestSavedUpdateOfADocumentThatExceedsTheBudgetIsKeptForTheNextStart(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
 	large := encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/2))
@@ -118,7 +129,7 @@ func TestSavedUpdateOfADocumentThatExceedsTheBudgetIsKeptForTheNextStart(t *test
 	loop := capacitytest.NewLoop()
 	loop.SetMemory(smallBudgetBytes, 0)
 	loop.Reserve(admission.Read, smallBudgetBytes/2)
-	restarted := f.startGateway(gateway.Config{Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: 2 * time.Second}})
+	restarted := f.startGateway(gateway.Config{Service: singleBatchService{f.service}, Gate: loop.Gate, YjsLimits: yjsocket.Limits{RetryTimeout: 2 * time.Second}})
 	done := make(chan struct{})
 	restarted.GetYjsHandler().ResumeUpdates(f.saveRecords(saved), func() {}, func() { close(done) })
 	<-done
