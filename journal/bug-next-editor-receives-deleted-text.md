@@ -13,33 +13,51 @@ A node that stops or crashes does not compact for its writers. Only a viewer or 
 
 ## Fix
 
-The owner records the seq of the first read after a period without an editor, and reports it in `Page.seq_before_editors`. A gateway erases before it
-serves a page if an edit up to that seq has a deletion, or if those edits exceed the page or 64 KiB. The edits of an editor's own client ID and subject do not count.
+The owner records the seq of the first read after a period without an editor, and reports it in `Page.seq_before_editors`. A gateway merges a first page up to
+that seq. It erases before it serves the page if the merge discards content, or if that part exceeds the page or 64 KiB. The edits of an editor's own client ID and subject do not count.
 
-An editor keeps its session, so its appends keep their order and do not wait. `OpenOptions.AcceptFirstPage` discards the first page, and the session
-reads again after the erasure, or after 3 s.
+An editor keeps its session, so its appends keep their order and do not wait. `OpenOptions.AcceptFirstPage` discards each first page until an erasure has succeeded.
+Later edits do not raise `seq_before_editors`, so one erasure suffices while others type.
+
+Further model testers found these faults in the first version of the fix:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An editor or a viewer of 50 MB got the secret after 3 s. | A slow or failed erasure ended the wait. | They get `unavailable`, and the session retries. |
+| An editor got a losing map value. | Only an edit's own deletions counted. | The merge finds what Yjs derives too. |
+| A resumed editor got the secret. | It was exempt, to save it the download of the whole document. | It is exempt only if the missed edits delete nothing that they insert. |
+| After a move, a new editor compacted a document in use, and an offline client then downloaded all of it. | A new owner counted its own start as a period without an editor. | Each open editor keeps its `seq_before_editors`, and `Interest` carries the lowest to the owner. |
+| The first read beside a document's creator compacted it. | The owner recorded no seq before the document had Yjs content. | It records one for every document. |
+| A read got 429 if its erasure took 3 to 4 s. | The mailbox counted that time as a wait in its queue. | The eraser enforces that read's deadline itself. |
+| A read during a failover got 503 although an editor stayed connected to another node. | The new owner had no editor yet. | The read is repeated after the erasure's timeout, and served if it no longer needs one. |
 
 ## What remains
 
-- An editor, or a reader beside one, gets the deleted text if the erasure fails or takes over 3 s, because its open must not depend on a compaction.
-- With an editor connected, content that no edit deletes does not start an erasure: a losing map value, or an insertion into a deleted type. Only a merge of the
-  whole document finds it, which would delay most opens.
-- An editor, or a reader beside one, that continues after a seq starts no erasure. A second model tester showed that it otherwise downloaded the whole document after
-  each change of owner, which took 17 s for 2 MB. `TestResumedEditorGetsOnlyTheEditsThatItMissed` requires the short download, and expects the leak.
-- Without an editor, a read whose erasure ends after 3 to 4 s gets the retryable 429 from the mailbox instead of its page. No fix was tried.
-- An editor that connects before the owner has noticed the crash counts as concurrent with the last writer. The text stays until that editor leaves.
+- An editor that connects before the owner has noticed the crash counts as concurrent with the last writer, and the text stays until that editor leaves. No node can
+  distinguish a silent writer from a crashed one at once, so a fix must erase for every new client, also beside a live writer. That was tried and undone: each open or read
+  after a backspace then compacts the document, and every client that is behind downloads all of it.
+- A client that continues after a seq, as an editor or beside one, gets a missed insertion that only earlier content makes deleted: a map value that loses to an earlier one,
+  an insertion into a type that was deleted earlier, or a repeated insertion. Erasing after any missed edit was tried and undone, because it makes nearly every client that resumes after a crash download the whole document.
 
 ## Cost
 
-- Such an open waits for a compaction and a second read. A reader beside an editor waits at most 2 s. After 3 s, a third model tester always got 429 from the mailbox.
-  It was first refused meanwhile, which a second model tester saw last 25 s for 50 MB.
-- A new owner starts without editors, so the first open or read after a move or a failover can compact a document that is in use.
-  A client that is offline at that moment then downloads the whole document: 17 s for 2 MB at 1 Mbit/s. The owner could skip it if it knew that an editor has resumed.
-- A clean document whose earlier edits exceed the first page or 64 KiB is checked once by each node, for each period with editors.
-- An open parses up to 64 KiB of edits on the event loop.
+- Such an open or read waits for a compaction and a second read: 15 s for 50 MB on three busy cores. While the owner refuses snapshots, or the gateway lacks the memory, the editor gets no page.
+- If every editor loses its node at once, a client that has missed both an insertion and its deletion downloads the whole document, as after the last writer's
+  departure. So does one that is offline while a new client opens the document. That took 17 s for 2 MB at 1 Mbit/s, and the client's acks waited as long. After a move it takes 0.6 s.
+  The only shorter answer without the text would alter committed edits, which a session must receive unchanged.
+- The same holds if the only editor's node pauses for a second and its client reconnects. Reads of 1.5 million map entries then got 503 after 4 s until the erasure had ended.
+- A read that reaches a new owner before any editor's node has subscribed there can still compact a document that is in use.
+- A clean document that has earlier edits, and exceeds the first page or 64 KiB with its snapshot, is checked once by each node, for each period with editors.
+- An open merges up to 64 KiB on the event loop. A node's first editor of a Yjs document sends one more `Interest`.
 
 ## Tests
 
-`TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes` fails without the fix. `TestEditorOpensWhileDeletedTextCannotBeErased` and
-`TestEditorOpensADocumentWithoutDeletionsWithoutAnotherRequest` bound the cost. `TestEditorGetsNoDeletedTextDuringASlowErasure`,
-`TestEditorGetsNoLosingMapValue` and `TestEditorGetsNoDeletedTextBeforeTheOwnerNoticesACrash` are expected to fail. The last depends on timing.
+| Subject | Test |
+|---|---|
+| The crash | `TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes` |
+| Slow and failed erasures | `TestEditorGetsNoDeletedTextDuringASlowErasure`, `TestEditorRepeatsAFailedErasure`, `TestReadersBesideAnEditorGetNoDeletedTextDuringASlowErasure` |
+| The merge | `TestEditorGetsNoLosingMapValue`, `TestResumedEditorGetsNoDeletedText` |
+| The move | `TestNewEditorAfterAMoveCompactsNothingBesideAConnectedWriter` |
+| Refused reads | `TestReadSucceedsAfterAnErasureThatOutlastsTheMailboxLimit`, `TestReadSucceedsIfItsOwnerLearnsOfAnEditorDuringTheErasure` |
+| Bounds of the cost | `TestResumedEditorGetsOnlyTheEditsThatItMissed`, `TestEditorOpensADocumentWithoutDeletionsWithoutAnotherRequest` |
+| Expected to fail | `TestResumedEditorGetsNoMapValueThatLostToAnEarlierEdit`, and `TestEditorGetsNoDeletedTextBeforeTheOwnerNoticesACrash`, which depends on timing |

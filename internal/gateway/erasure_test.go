@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,69 +54,126 @@ func TestReadersWaitWhileDeletedTextCannotBeErased(t *testing.T) {
 	require.Equal(t, "state", string(readUntil(observer, (*protocol.ServerMessage).GetPresence).Changes[0].Data))
 }
 
-// openEditorDuringErasure returns the first page of an editor whose document's erasure never ends.
-func openEditorDuringErasure(t *testing.T) (*fixture, *protocol.Page) {
-	f := startGateway(t, gateway.Config{})
-	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+// holdSnapshots makes each snapshot wait until release is called. Like a node's mailbox, it refuses a request that has waited too long.
+func (f *fixture) holdSnapshots() (release func()) {
+	released := make(chan struct{})
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
-		if request.GetSnapshot() == nil {
+		switch {
+		case request.GetElapsed() >= mailbox.MaxWait:
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "a node's mailbox refuses this request"))
+		case request.GetSnapshot() == nil:
 			done(execute())
+		default:
+			go func() {
+				<-released
+				f.service.Run(func() { done(execute()) })
+			}()
 		}
 	})
-	editor := f.dialSocket()
-	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true}`)
-	return f, readUntil(editor, (*protocol.ServerMessage).GetPage)
+	return func() { close(released) }
 }
 
-func TestEditorOpensWhileDeletedTextCannotBeErased(t *testing.T) {
-	_, page := openEditorDuringErasure(t)
-	require.EqualValues(t, 2, page.Seq)
+// readFirstPage opens a session with the fields openFields.
+func (f *fixture) readFirstPage(openFields string) *protocol.Page {
+	socket := f.dialSocket()
+	socket.sendMessages(fmt.Sprintf(`id: 1 open {document_id: "notes" client_id: "reader" %s}`, openFields))
+	return readUntil(socket, (*protocol.ServerMessage).GetPage)
+}
+
+// requireStall reads up to a Stalled message, which no page may precede.
+func requireStall(t *testing.T, socket *testSocket) {
+	failure := readUntil(socket, func(message *protocol.ServerMessage) *protocol.Error {
+		require.Nil(t, message.GetPage())
+		return message.GetStalled()
+	})
+	require.Equal(t, protocol.CodeUnavailable, failure.Code)
 }
 
 func TestEditorGetsNoDeletedTextDuringASlowErasure(t *testing.T) {
-	var symptom error
-	if _, page := openEditorDuringErasure(t); strings.Contains(page.String(), "secret") {
-		symptom = errors.New("the editor's first page has the deleted text")
-	}
-	knownbug.ExpectFailure(t, symptom)
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+	release, editor := f.holdSnapshots(), f.dialSocket()
+	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true}`, `id: 1 append {first_client_seq: 1 edits: "\0\0"}`)
+	require.Nil(t, editor.readResult().Error)
+	requireStall(t, editor)
+	release()
+	require.NotContains(t, readUntil(editor, (*protocol.ServerMessage).GetPage).String(), "secret")
 }
 
-func TestEditorGetsNoLosingMapValue(t *testing.T) {
-	encodeMapWrite := func(clientID int, value string) []byte {
-		const anyContentWithKey, stringTag = byte(0x28), byte(119)
-		return yjstest.Encode(1, 1, clientID, 0, anyContentWithKey, 1, "map", "key", 1, stringTag, value, 0)
-	}
-	readFirstPage := func(isEditor bool) string {
-		f := startGateway(t, gateway.Config{})
-		f.storeYjsEdits(encodeMapWrite(1, "secret"), encodeMapWrite(2, "public"))
-		socket := f.dialSocket()
-		socket.sendMessages(fmt.Sprintf(`id: 1 open {document_id: "notes" client_id: "reader" editor: %t}`, isEditor))
-		page := readUntil(socket, (*protocol.ServerMessage).GetPage).String()
-		require.Contains(t, page, "public")
-		return page
-	}
-	require.NotContains(t, readFirstPage(false), "secret")
-	var symptom error
-	if strings.Contains(readFirstPage(true), "secret") {
-		symptom = errors.New("the editor's first page has the losing map value")
-	}
-	knownbug.ExpectFailure(t, symptom)
-}
-
-func TestReadersBesideAnEditorAreServedWhileDeletedTextCannotBeErased(t *testing.T) {
-	f, _ := openEditorDuringErasure(t)
+func TestEditorRepeatsAFailedErasure(t *testing.T) {
+	f, snapshotCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
-		if request.GetElapsed() >= mailbox.MaxWait {
-			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "a node's mailbox refuses this request"))
-		} else if request.GetSnapshot() == nil {
+		if request.GetSnapshot() != nil && snapshotCount.Add(1) <= 2 {
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the queue is full"))
+		} else {
 			done(execute())
 		}
 	})
-	viewer := f.dialSocket()
+	require.NotContains(t, f.readFirstPage("editor: true").String(), "secret")
+}
+
+func TestReadersBesideAnEditorGetNoDeletedTextDuringASlowErasure(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+	release, editor, viewer := f.holdSnapshots(), f.dialSocket(), f.dialSocket()
+	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 2}`)
+	readUntil(editor, (*protocol.ServerMessage).GetOpened)
 	viewer.sendMessages(`id: 1 open {document_id: "notes" client_id: "viewer"}`)
 	outcome, _ := f.sendRaw("GET /v1/docs/notes", "")
+	requireStall(t, viewer)
+	require.Equal(t, "503 unavailable", outcome)
+
+	release()
+	require.NotContains(t, readUntil(viewer, (*protocol.ServerMessage).GetPage).String(), "secret")
+	// The editor's own deletion of the first character needs no further erasure.
+	defer f.holdSnapshots()()
+	editor.sendMessages(`id: 1 append {first_client_seq: 1 edits: "\0\1\1\1\0\1"}`)
+	require.Nil(t, editor.readResult().Error)
+	outcome, _ = f.sendRaw("GET /v1/docs/notes", "")
 	require.Contains(t, outcome, "200")
-	require.EqualValues(t, 2, readUntil(viewer, (*protocol.ServerMessage).GetPage).Seq)
+}
+
+func TestReadSucceedsAfterAnErasureThatOutlastsTheMailboxLimit(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+	time.AfterFunc(mailbox.MaxWait+200*time.Millisecond, f.holdSnapshots())
+	startedAt := time.Now()
+	outcome, _ := f.sendRaw("GET /v1/docs/notes", "")
+	// A slow machine may reach the erasure's timeout.
+	if outcome != "503 unavailable" || time.Since(startedAt) < 4*time.Second {
+		require.Contains(t, outcome, "200")
+	}
+}
+
+func TestReadSucceedsIfItsOwnerLearnsOfAnEditorDuringTheErasure(t *testing.T) {
+	f, readCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetRead() != nil {
+			response := execute()
+			response.Page.HasNoEditor = readCount.Add(1) == 1
+			done(response)
+		}
+	})
+	outcome, _ := f.sendRaw("GET /v1/docs/notes", "")
+	require.Contains(t, outcome, "200")
+}
+
+func encodeMapWrite(clientID int, value string) []byte {
+	const anyContentWithKey, stringTag = byte(0x28), byte(119)
+	return yjstest.Encode(1, 1, clientID, 0, anyContentWithKey, 1, "map", "key", 1, stringTag, value, 0)
+}
+
+func TestEditorGetsNoLosingMapValue(t *testing.T) {
+	for _, paddingBytes := range []int{0, 100_000} {
+		for _, openFields := range []string{"editor: false", "editor: true"} {
+			f := startGateway(t, gateway.Config{})
+			f.storeYjsEdits(encodeMapWrite(1, "secret"), encodeMapWrite(2, "public"+strings.Repeat("x", paddingBytes)))
+			page := f.readFirstPage(openFields).String()
+			require.True(t, strings.Contains(page, "public") && !strings.Contains(page, "secret"), "%s with %d bytes", openFields, paddingBytes)
+		}
+	}
 }
 
 func TestEditorWithAnotherSubjectsClientIDGetsNoDeletedText(t *testing.T) {
@@ -128,14 +186,26 @@ func TestEditorWithAnotherSubjectsClientIDGetsNoDeletedText(t *testing.T) {
 
 func TestResumedEditorGetsOnlyTheEditsThatItMissed(t *testing.T) {
 	f := startGateway(t, gateway.Config{})
-	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a "), yjstest.EncodeInsertion(1, 2, "secret"), yjstest.EncodeDeletion(1, 2, 6))
-	editor := f.dialSocket()
-	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1}`)
-	page := readUntil(editor, (*protocol.ServerMessage).GetPage)
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeInsertion(1, 8, "b"), yjstest.EncodeDeletion(1, 2, 6))
+	page := f.readFirstPage("editor: true after: 1")
 	require.Len(t, page.Edits, 2)
+	require.NotContains(t, page.String(), "secret")
+}
+
+func TestResumedEditorGetsNoDeletedText(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a "), yjstest.EncodeInsertion(1, 2, "secret"), yjstest.EncodeDeletion(1, 2, 6))
+	page := f.readFirstPage("editor: true after: 1")
+	require.NotContains(t, page.String(), "secret")
+	require.EqualValues(t, 3, page.Snapshot.GetSeq())
+}
+
+func TestResumedEditorGetsNoMapValueThatLostToAnEarlierEdit(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEdits(encodeMapWrite(2, "public"), encodeMapWrite(1, "secret"))
 	var symptom error
-	if strings.Contains(page.String(), "secret") {
-		symptom = errors.New("the missed edits have the deleted text")
+	if strings.Contains(f.readFirstPage("editor: true after: 1").String(), "secret") {
+		symptom = errors.New("the missed edit has the losing map value")
 	}
 	knownbug.ExpectFailure(t, symptom)
 }

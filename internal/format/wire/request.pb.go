@@ -3316,8 +3316,11 @@ type Interest struct {
 	// person may be in both lists. Bots are in neither.
 	VisiblePeople []uint32 `protobuf:"fixed32,14,rep,packed,name=visible_people,json=visiblePeople,proto3" json:"visible_people,omitempty"`
 	HiddenPeople  []uint32 `protobuf:"fixed32,15,rep,packed,name=hidden_people,json=hiddenPeople,proto3" json:"hidden_people,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The lowest Page.seq_before_editors at the opens of those sessions. A new owner learns from it that the document
+	// has had an editor ever since. It is set only for a Yjs document.
+	SeqBeforeEditors *uint64 `protobuf:"varint,6,opt,name=seq_before_editors,json=seqBeforeEditors,proto3,oneof" json:"seq_before_editors,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Interest) Reset() {
@@ -3397,6 +3400,13 @@ func (x *Interest) GetHiddenPeople() []uint32 {
 		return x.HiddenPeople
 	}
 	return nil
+}
+
+func (x *Interest) GetSeqBeforeEditors() uint64 {
+	if x != nil && x.SeqBeforeEditors != nil {
+		return *x.SeqBeforeEditors
+	}
+	return 0
 }
 
 // Delivery pushes committed edits down the fan-out tree.
@@ -3782,7 +3792,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"size_bytes\x18\x10 \x01(\x04R\tsizeBytes\x12.\n" +
 	"\x13deletion_request_id\x18\x11 \x01(\x06R\x11deletionRequestId\x126\n" +
 	"\x17follows_earlier_attempt\x18\x12 \x01(\bR\x15followsEarlierAttempt\x12/\n" +
-	"\x14may_be_foreign_queue\x18\x13 \x01(\bR\x11mayBeForeignQueue\"\xfc\x01\n" +
+	"\x14may_be_foreign_queue\x18\x13 \x01(\bR\x11mayBeForeignQueue\"\xc6\x02\n" +
 	"\bInterest\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -3790,7 +3800,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x06closed\x18\x04 \x01(\bR\x06closed\x12%\n" +
 	"\x0esuspected_site\x18\x05 \x01(\tR\rsuspectedSite\x12%\n" +
 	"\x0evisible_people\x18\x0e \x03(\aR\rvisiblePeople\x12#\n" +
-	"\rhidden_people\x18\x0f \x03(\aR\fhiddenPeople\"\xf8\x01\n" +
+	"\rhidden_people\x18\x0f \x03(\aR\fhiddenPeople\x121\n" +
+	"\x12seq_before_editors\x18\x06 \x01(\x04H\x00R\x10seqBeforeEditors\x88\x01\x01B\x15\n" +
+	"\x13_seq_before_editors\"\xf8\x01\n" +
 	"\bDelivery\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12(\n" +
 	"\x04page\x18\x02 \x01(\v2\x14.bivane.wire.v1.PageR\x04page\x12)\n" +
@@ -3981,6 +3993,7 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[5].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[23].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[24].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -977,6 +977,10 @@ func (m *Interest) CloneVT() *Interest {
 		copy(tmpContainer, rhs)
 		r.HiddenPeople = tmpContainer
 	}
+	if rhs := m.SeqBeforeEditors; rhs != nil {
+		tmpVal := *rhs
+		r.SeqBeforeEditors = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3887,6 +3891,11 @@ func (m *Interest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
+	if m.SeqBeforeEditors != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeqBeforeEditors))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.SuspectedSite) > 0 {
 		i -= len(m.SuspectedSite)
 		copy(dAtA[i:], m.SuspectedSite)
@@ -5173,6 +5182,9 @@ func (m *Interest) SizeVT() (n int) {
 	l = len(m.SuspectedSite)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SeqBeforeEditors != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SeqBeforeEditors))
 	}
 	if len(m.VisiblePeople) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.VisiblePeople)*4)) + len(m.VisiblePeople)*4
@@ -12058,6 +12070,26 @@ func (m *Interest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SuspectedSite = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeqBeforeEditors", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeqBeforeEditors = &v
 		case 14:
 			if wireType == 5 {
 				var v uint32

@@ -81,6 +81,24 @@ func TestEditorGetsNoDeletedTextBeforeTheOwnerNoticesACrash(t *testing.T) {
 	knownbug.AllowFailure(t, symptom)
 }
 
+func TestNewEditorAfterAMoveCompactsNothingBesideAConnectedWriter(t *testing.T) {
+	nodes := startCluster(t, 3).Nodes()
+	c, opens := newClient(t, nodes[0]), make(chan client.Opened, 10)
+	openSession(t, c, "notes", client.SessionOptions{OnOpen: func(opened client.Opened) { opens <- opened }})
+	<-opens
+	sendUpdatesAsWriter(t, nodes[0].ClientURL+"/yjs/notes", yjstest.EncodeInsertion(1, 0, "typo"), yjstest.EncodeDeletion(1, 3, 1))
+	require.Eventually(t, func() bool {
+		page, err := c.Read(newContext(t), "notes", client.ReadOptions{})
+		return err == nil && len(page.Edits) == 2
+	}, testTimeout, 10*time.Millisecond)
+	_, err := c.Move(newContext(t), "notes", nodes[2].Site)
+	require.NoError(t, err)
+
+	pages := make(chan *client.Page, 3)
+	openSession(t, c, "notes", client.SessionOptions{OnPage: func(page *client.Page) { pages <- page }})
+	require.Len(t, (<-pages).Edits, 2)
+}
+
 // sendUpdatesAsWriter sends updates on a y-websocket connection to roomURL, which stays open until the test ends.
 func sendUpdatesAsWriter(t *testing.T, roomURL string, updates ...[]byte) {
 	writer, _, err := websocket.Dial(newContext(t), roomURL, nil)

@@ -67,9 +67,11 @@ func (h *Handler) compactDocument(ctx context.Context, target httpapi.Target, po
 		"another snapshot was written during each of %d attempts", maxCompactionAttempts)
 }
 
+// isRepetition reports whether update, of which only added was new, may hold content that the document has only as a tombstone.
+func isRepetition(update, added *yjs.Update) bool { return added != update && update.HasInsertions() }
+
 func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, policy compactionPolicy) (result compaction, failure *protocol.Error) {
 	var invalidEntries []*wire.Edit
-	// A repeated insertion may hold content that the merged document has only as a tombstone.
 	hasRepetition := false
 	memory := h.newHistoryMemory()
 	defer memory.Release()
@@ -78,7 +80,7 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 		visit: func(entry *wire.Edit, update, added *yjs.Update) {
 			if update == nil {
 				invalidEntries = append(invalidEntries, entry)
-			} else if added != update && update.HasInsertions() {
+			} else if isRepetition(update, added) {
 				hasRepetition = true
 			}
 		},

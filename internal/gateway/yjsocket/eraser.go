@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -13,6 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -20,10 +23,8 @@ const (
 	maxCleanVersions = 1 << 14
 	// erasureTimeout, from the receipt of a read, leaves time to answer it within service.RequestTimeout.
 	erasureTimeout = service.RequestTimeout - time.Second
-	// editorErasureTimeout, from the receipt of an editor's first page, bounds the delay of its open.
-	editorErasureTimeout = 3 * time.Second
-	// sharedErasureTimeout bounds the wait of a reader beside an editor. The mailbox refuses a read after 3 s.
-	sharedErasureTimeout = 2 * time.Second
+	// maxReportedElapsed bounds Request.ElapsedMs of a repeated read, because the mailbox refuses one at mailbox.MaxWait.
+	maxReportedElapsed = 2 * time.Second
 	// slowErasureLifetime covers the delay before a refused reader retries.
 	slowErasureLifetime = time.Minute
 )
@@ -38,7 +39,7 @@ type eraser struct {
 	compactions singleflight.Group
 	// cleanVersions are known to have no deleted content.
 	cleanVersions *lru.Cache[documentVersion, struct{}]
-	// slowErasures has the last erasure of each document ID that has outlasted erasureTimeout.
+	// slowErasures has the last erasure of each document ID that has made a read late.
 	slowErasures *lru.Cache[string, slowErasure]
 }
 
@@ -87,19 +88,31 @@ func (e *eraser) Submit(documentID string, request *wire.Request, done func(*wir
 			done(response)
 			return
 		}
-		version, hasEditor := getVersion(documentID, response.Page), !response.Page.HasNoEditor
-		go func() {
-			if failure := e.eraseForReader(version, hasEditor, receivedAt); failure != nil {
-				done(&wire.Response{Error: failure})
-			} else {
-				// A read that has waited beyond erasureTimeout needs the time for its transfer again.
-				if elapsed := time.Since(receivedAt); elapsed <= erasureTimeout {
-					request.ElapsedMs = uint32(elapsed.Milliseconds())
-				}
-				fabric.Submit(documentID, request, done)
-			}
-		}()
+		version := getVersion(documentID, response.Page)
+		go func() { done(e.readAfterErasure(version, request, receivedAt)) }()
 	})
+}
+
+// readAfterErasure repeats request also if the erasure has failed, because the page may no longer need one:
+// a new owner reports HasNoEditor until the editors' nodes have subscribed again.
+func (e *eraser) readAfterErasure(version documentVersion, request *wire.Request, receivedAt time.Time) *wire.Response {
+	timeout := e.startTimeout(version, receivedAt.Add(timeouts.RequestDeadline))
+	failure := e.eraseDeletedContent(version, receivedAt)
+	if elapsed := time.Since(receivedAt); elapsed <= maxReportedElapsed {
+		request.SetElapsed(elapsed)
+		timeout = nil // The Service enforces the deadline.
+	}
+	responses := make(chan *wire.Response, 1)
+	e.handler.config.Service.Submit(version.documentID, request, func(response *wire.Response) { responses <- response })
+	select {
+	case response := <-responses:
+		if failure == nil || response.Error == nil && !e.needsErasure(version.documentID, nil, response.Page) {
+			return response
+		}
+	case <-timeout:
+		e.recordSlowErasure(version)
+	}
+	return &wire.Response{Error: cmp.Or(failure, newErasureTimeout())}
 }
 
 // Open implements service.Service.
@@ -115,44 +128,30 @@ func (e *eraser) Open(options service.OpenOptions, listener service.Listener) se
 	return viewer
 }
 
-// openEditor delays the first page if that needs an erasure, but no append. The session also opens if the erasure
-// fails or outlasts editorErasureTimeout.
+// openEditor delays the first page until its erasure has succeeded, but no append. It reports each failed attempt to listener.
 func (e *eraser) openEditor(options service.OpenOptions, listener service.Listener) service.Session {
 	opened := make(chan service.Session, 1)
+	getSession := sync.OnceValue(func() service.Session { return <-opened })
 	documentID, editor := options.DocumentID, new(options)
+	var isErased atomic.Bool
 	options.AcceptFirstPage = func(head *wire.Page) bool {
-		if !e.needsErasure(documentID, editor, head) {
+		if isErased.Load() || !e.needsErasure(documentID, editor, head) {
 			return true
 		}
 		version := getVersion(documentID, head)
 		go func() {
-			e.attemptErasure(version, editorErasureTimeout)
-			(<-opened).Resume()
+			if failure := e.eraseDeletedContent(version, time.Now()); failure != nil {
+				listener.HandleError(failure)
+				time.Sleep(compactionRetryDelay)
+			} else {
+				isErased.Store(true)
+			}
+			getSession().Resume()
 		}()
 		return false
 	}
-	session := e.handler.config.Service.Open(options, listener)
-	opened <- session
-	return session
-}
-
-// attemptErasure waits at most timeout for an erasure. The next open or read repeats a failed one.
-func (e *eraser) attemptErasure(version documentVersion, timeout time.Duration) {
-	results := make(chan *wire.Error, 1)
-	go func() { results <- e.eraseDeletedContent(version, time.Now()) }()
-	select {
-	case <-results:
-	case <-time.After(timeout):
-	}
-}
-
-// eraseForReader does not refuse the reader of a document that is in use, because each new owner asks for its erasure.
-func (e *eraser) eraseForReader(version documentVersion, hasEditor bool, receivedAt time.Time) *wire.Error {
-	if !hasEditor {
-		return e.eraseDeletedContent(version, receivedAt)
-	}
-	e.attemptErasure(version, sharedErasureTimeout)
-	return nil
+	opened <- e.handler.config.Service.Open(options, listener)
+	return getSession()
 }
 
 // needsErasure reports whether page may hold deleted content that its reader must not get. editor is nil
@@ -164,9 +163,7 @@ func (e *eraser) needsErasure(documentID string, editor *service.OpenOptions, pa
 	}
 	// An editor's own page has HasNoEditor if its read was forwarded, because such a read does not subscribe.
 	if !page.HasNoEditor || editor != nil {
-		// After a change of owner, a compaction would make each reconnecting client download the whole document.
-		isResumed := page.Snapshot == nil && len(page.Edits) > 0 && page.Edits[0].Seq > 1
-		return !isResumed && mayDeleteUpTo(page, version.seq, editor)
+		return mayHoldDeletedContent(page, version.seq, editor)
 	}
 	lastSeq, editBytes := page.Snapshot.GetSeq(), 0
 	for _, edit := range page.Edits {
@@ -178,25 +175,35 @@ func (e *eraser) needsErasure(documentID string, editor *service.OpenOptions, pa
 	return lastSeq != 0 && (lastSeq < page.Seq || followsOthers || editBytes > largeInputBytes || slices.ContainsFunc(page.Edits, mayDelete))
 }
 
-// mayDeleteUpTo reports whether another client than editor, which may be nil, may have a deletion from the start of page up to maxSeq.
-// It ignores the deletions that Yjs derives, because a check for those would delay the opens of most documents.
-func mayDeleteUpTo(page *wire.Page, maxSeq uint64, editor *service.OpenOptions) bool {
-	lastSeq, editBytes := page.Snapshot.GetSeq(), 0
+// mayHoldDeletedContent merges page up to maxSeq, without the edits of editor, which may be nil. If page continues after a seq,
+// deletions of earlier content do not count, because an erasure would make its reader download the whole document.
+func mayHoldDeletedContent(page *wire.Page, maxSeq uint64, editor *service.OpenOptions) bool {
+	entries := [][]byte{page.Snapshot.GetData()}
+	lastSeq, sizeBytes := page.Snapshot.GetSeq(), len(entries[0])
 	for _, edit := range page.Edits {
 		if lastSeq = edit.Seq; lastSeq > maxSeq {
 			break
 		}
-		if editor != nil && edit.ClientId == editor.ClientID && edit.Subject == editor.Subject {
-			continue
+		if editor == nil || edit.ClientId != editor.ClientID || edit.Subject != editor.Subject {
+			entries, sizeBytes = append(entries, edit.Data), sizeBytes+len(edit.Data)
 		}
-		if editBytes += len(edit.Data); editBytes > largeInputBytes {
-			return true
-		}
-		if update, err := yjs.ParseUpdate(edit.Data); err == nil && update.HasDeletions() {
+	}
+	if lastSeq != 0 && lastSeq < maxSeq {
+		return true
+	}
+	return len(entries) > 1 && (sizeBytes > largeInputBytes || hasDeletedContent(entries))
+}
+
+// hasDeletedContent reports whether a compaction of entries would discard content. It ignores invalid ones.
+func hasDeletedContent(entries [][]byte) bool {
+	var merged yjs.Document
+	for _, data := range entries {
+		if update, err := yjs.ParseUpdate(data); err == nil && isRepetition(update, merged.Apply(update)) {
 			return true
 		}
 	}
-	return lastSeq != 0 && lastSeq < maxSeq
+	merged.EncodeDifference(nil)
+	return merged.HasDiscardedContent()
 }
 
 func mayDelete(edit *wire.Edit) bool {
@@ -204,9 +211,25 @@ func mayDelete(edit *wire.Edit) bool {
 	return err == nil && (update.HasDeletions() || update.HasMapWrites())
 }
 
+// startTimeout returns nil if the document has changed since a recent timeout, because every retry would otherwise
+// need a new erasure and time out too.
+func (e *eraser) startTimeout(version documentVersion, deadline time.Time) <-chan time.Time {
+	if last, found := e.slowErasures.Get(version.documentID); found && last.seq != version.seq && time.Now().Before(last.expiresAt) {
+		return nil
+	}
+	return time.After(time.Until(deadline))
+}
+
+func (e *eraser) recordSlowErasure(version documentVersion) {
+	e.slowErasures.Add(version.documentID, slowErasure{version.seq, time.Now().Add(slowErasureLifetime)})
+}
+
+func newErasureTimeout() *wire.Error {
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's deleted content is still being discarded")
+}
+
 // eraseDeletedContent returns only retryable errors. The next read reports a document that is missing or deleted.
-// The erasure continues after the timeout of the read that was received at receivedAt. If the document has changed since
-// a recent timeout, the read has none, because every retry would otherwise need a new erasure and time out too.
+// The erasure continues after the timeout of the read that was received at receivedAt.
 func (e *eraser) eraseDeletedContent(version documentVersion, receivedAt time.Time) *wire.Error {
 	results := e.compactions.DoChan(fmt.Sprint(version), func() (any, error) {
 		target := httpapi.Target{DocumentID: version.documentID}
@@ -220,13 +243,10 @@ func (e *eraser) eraseDeletedContent(version documentVersion, receivedAt time.Ti
 		}
 		return failure, nil
 	})
-	timeout := time.After(erasureTimeout - time.Since(receivedAt))
-	if last, found := e.slowErasures.Get(version.documentID); found && last.seq != version.seq && time.Now().Before(last.expiresAt) {
-		timeout = nil
-	}
+	timeout := e.startTimeout(version, receivedAt.Add(erasureTimeout))
 	defer func() {
 		if time.Since(receivedAt) >= erasureTimeout {
-			e.slowErasures.Add(version.documentID, slowErasure{version.seq, time.Now().Add(slowErasureLifetime)})
+			e.recordSlowErasure(version)
 		}
 	}()
 	select {
@@ -236,6 +256,6 @@ func (e *eraser) eraseDeletedContent(version documentVersion, receivedAt time.Ti
 		}
 		return nil
 	case <-timeout:
-		return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's deleted content is still being discarded")
+		return newErasureTimeout()
 	}
 }

@@ -41,8 +41,8 @@ func (s *viewerSession) openSubscription(phase viewerPhase) {
 	}
 }
 
-func (s *viewerSession) reopenAfterErasure(version documentVersion, hasEditor bool, receivedAt time.Time) {
-	if failure := s.eraser.eraseForReader(version, hasEditor, receivedAt); failure != nil {
+func (s *viewerSession) reopenAfterErasure(version documentVersion, receivedAt time.Time) {
+	if failure := s.eraser.eraseDeletedContent(version, receivedAt); failure != nil {
 		s.listener.HandleError(failure)
 		time.AfterFunc(compactionRetryDelay, func() { s.openSubscription(phaseUnchecked) })
 		return
@@ -101,7 +101,7 @@ type viewerListener struct {
 func (l *viewerListener) HandleOpened(head *wire.Page, route service.RouteStatistics) {
 	if l.phase == phaseUnchecked && l.eraser.needsErasure(l.options.DocumentID, nil, head) {
 		l.phase = phaseAbandoned
-		go l.reopenAfterErasure(getVersion(l.options.DocumentID, head), !head.HasNoEditor, l.receivedAt)
+		go l.reopenAfterErasure(getVersion(l.options.DocumentID, head), l.receivedAt)
 		return
 	}
 	l.phase = phaseServing

@@ -17,19 +17,32 @@ const (
 type editorSet struct {
 	sessionCount                uint32
 	visiblePeople, hiddenPeople []uint32
+	seqBeforeEditors            *uint64
 }
 
 func getEditors(interest *wire.Interest) editorSet {
-	return editorSet{interest.EditorCount, interest.VisiblePeople, interest.HiddenPeople}
+	return editorSet{interest.EditorCount, interest.VisiblePeople, interest.HiddenPeople, interest.SeqBeforeEditors}
 }
 
 func (e editorSet) equals(other editorSet) bool {
-	return e.sessionCount == other.sessionCount &&
+	return e.sessionCount == other.sessionCount && isSameSeq(e.seqBeforeEditors, other.seqBeforeEditors) &&
 		slices.Equal(e.visiblePeople, other.visiblePeople) && slices.Equal(e.hiddenPeople, other.hiddenPeople)
 }
 
 func (e editorSet) newInterest() *wire.Interest {
-	return &wire.Interest{EditorCount: e.sessionCount, VisiblePeople: e.visiblePeople, HiddenPeople: e.hiddenPeople}
+	return &wire.Interest{
+		EditorCount: e.sessionCount, VisiblePeople: e.visiblePeople, HiddenPeople: e.hiddenPeople, SeqBeforeEditors: e.seqBeforeEditors,
+	}
+}
+
+func isSameSeq(a, b *uint64) bool { return a == b || a != nil && b != nil && *a == *b }
+
+// getLowerSeq ignores an argument that is nil.
+func getLowerSeq(a, b *uint64) *uint64 {
+	if a == nil || b != nil && *b < *a {
+		return b
+	}
+	return a
 }
 
 func addPeople(people []uint32, added ...uint32) []uint32 {
@@ -66,6 +79,7 @@ func (f *feed) collectEditors() {
 		editors.sessionCount += below.editors.sessionCount
 		editors.visiblePeople = addPeople(editors.visiblePeople, below.editors.visiblePeople...)
 		editors.hiddenPeople = addPeople(editors.hiddenPeople, below.editors.hiddenPeople...)
+		editors.seqBeforeEditors = getLowerSeq(editors.seqBeforeEditors, below.editors.seqBeforeEditors)
 	}
 	for _, open := range f.sessions {
 		switch {
@@ -78,10 +92,29 @@ func (f *feed) collectEditors() {
 			editors.visiblePeople = addPeople(editors.visiblePeople, open.personID)
 		}
 		editors.sessionCount++
+		if open.isYjsEditor {
+			editors.seqBeforeEditors = getLowerSeq(editors.seqBeforeEditors, open.seqBeforeEditors)
+		}
 	}
 	f.editors = editors
 	if editors.sessionCount == 0 {
 		f.seqBeforeEditors = nil
+	}
+}
+
+// getSeqBeforeEditors returns Page.SeqBeforeEditors for an editor that opens with head, also if the owner has not set it.
+func getSeqBeforeEditors(head *wire.Page) *uint64 {
+	if wire.HasYjsContent(head.Flags) && !head.HasNoEditor {
+		return new(head.SeqBeforeEditors)
+	}
+	return new(head.Seq)
+}
+
+// reportYjsEditor reports s.seqBeforeEditors once the document has Yjs content, which may follow the open.
+func (s *session) reportYjsEditor() {
+	if s.options.Editor && !s.isYjsEditor && wire.HasYjsContent(s.feed.head.Flags) {
+		s.isYjsEditor = true
+		s.reportEditorChange()
 	}
 }
 

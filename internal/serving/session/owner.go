@@ -48,13 +48,15 @@ func (m *Manager) VisitEditors(key string, visit func(entry *link.Peer, editors 
 // ReportEditorAbsence wraps the reply to a read at the owner, so that it sets wire.Page.HasNoEditor or SeqBeforeEditors.
 func (m *Manager) ReportEditorAbsence(key string, reply func(*wire.Response)) func(*wire.Response) {
 	return func(response *wire.Response) {
-		if ownerFeed := m.feeds[feedID{key, wire.Tier_TIER_OWNER}]; wire.HasYjsContent(response.Page.GetFlags()) {
-			response.Page.HasNoEditor = ownerFeed == nil || ownerFeed.editors.sessionCount == 0
-			if !response.Page.HasNoEditor {
-				if ownerFeed.seqBeforeEditors == nil {
-					ownerFeed.seqBeforeEditors = new(response.Page.Seq)
-				}
-				response.Page.SeqBeforeEditors = *ownerFeed.seqBeforeEditors
+		ownerFeed, page := m.feeds[feedID{key, wire.Tier_TIER_OWNER}], response.Page
+		hasEditor := ownerFeed != nil && ownerFeed.editors.sessionCount > 0
+		// The editor that creates a document opens it before it has Yjs content.
+		if hasEditor && page != nil && ownerFeed.seqBeforeEditors == nil {
+			ownerFeed.seqBeforeEditors = new(page.Seq)
+		}
+		if wire.HasYjsContent(page.GetFlags()) {
+			if page.HasNoEditor = !hasEditor; hasEditor {
+				page.SeqBeforeEditors = *getLowerSeq(ownerFeed.seqBeforeEditors, ownerFeed.editors.seqBeforeEditors)
 			}
 		}
 		reply(response)

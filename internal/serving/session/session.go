@@ -39,6 +39,9 @@ type session struct {
 	presence presenceEdge
 	phase    phase
 	personID uint32
+	// seqBeforeEditors is nil until phaseOpen. It is reported once isYjsEditor is set.
+	seqBeforeEditors *uint64
+	isYjsEditor      bool
 	// cursor is the last seq that the listener has.
 	cursor uint64
 	// epoch is that of the last route token.
@@ -166,6 +169,7 @@ func (s *session) handleRead(response *wire.Response) {
 	s.isReading = false
 	if s.phase != phaseOpen {
 		s.phase = phaseOpen
+		s.seqBeforeEditors = getSeqBeforeEditors(page)
 		s.options.HistoryID, s.appends.historyID = page.HistoryId, cmp.Or(s.appends.historyID, page.HistoryId)
 		if s.options.SkipHistory {
 			s.cursor = page.Seq
@@ -186,6 +190,7 @@ func (s *session) handlePages(pages ...*wire.Page) {
 		s.handleError(wire.NewHistoryChange(s.options.HistoryID))
 		return
 	}
+	s.reportYjsEditor()
 	if head := s.feed.head; head.Epoch > s.epoch {
 		s.epoch = head.Epoch
 		s.listener.HandleRouteToken(routing.NewToken(head.Epoch, head.Owner))
