@@ -368,8 +368,11 @@ export class Session extends StateEmitter<SessionEvents> {
     }
   }
 
-  /** A dropped edit may still be on its way, so its client ID is never used again. */
-  private restartSession(reason: BivaneError): void {
+  /**
+   * A dropped edit may still be on its way, so its client ID is never used again.
+   * @internal
+   */
+  restartSession(reason: BivaneError): void {
     const { outbox } = this;
     outbox.detach();
     outbox.rejectAll(reason);

@@ -58,3 +58,30 @@ test("an observer of a subdocument sees its change as unsaved", async () => {
   expect(states).toEqual([false]);
   await provider.waitSaved();
 });
+
+test.each(["by its caller", "by a listener"])(
+  "a subdocument that is loaded again %s has its unsaved changes",
+  async (loader) => {
+    const { client, doc, provider } = openEditor();
+    await provider.waitSynced();
+    client.setSites([]);
+    addChild(doc).getText().insert(0, "old draft");
+    if (loader === "by a listener")
+      doc.on("subdocs", ({ added }) => added.forEach((child) => child.load()));
+    const reloadChild = async (expected: string) => {
+      getChild(doc)!.destroy();
+      getChild(doc)!.load();
+      await expect.poll(() => getChild(doc)!.getText().toJSON()).toBe(expected);
+      return getChild(doc)!.getText();
+    };
+    (await reloadChild("old draft")).delete(0, 4);
+    (await reloadChild("draft")).insert(5, " continued");
+    expect(provider.state.isSaved).toBe(false);
+
+    client.setSites(selectSite(getCluster()));
+    await provider.waitSaved();
+    const reader = openEditor("frankfurt");
+    await reader.provider.waitSynced();
+    expect(getChild(reader.doc)?.getText().toJSON()).toBe("draft continued");
+  },
+);

@@ -138,6 +138,23 @@ test("keeps the versions of a Y.Doc with gc: false through a compaction", async 
   expect(Y.createDocFromSnapshot(reader.doc, version).getText().toJSON()).toBe("pay 100 EUR");
 });
 
+test.each(["before", "after"])("keeps versions if gc becomes false %s the sync", async (timing) => {
+  const { client, provider, doc, text } = openEditor();
+  if (timing === "before") doc.gc = false;
+  text.insert(0, "pay 100 EUR");
+  await provider.waitSaved();
+  doc.gc = false;
+  const version = Y.snapshot(doc);
+  text.delete(4, 3);
+  await provider.waitSaved();
+  await client.compactYjsDocument(getDocumentId());
+
+  const reader = openEditor("london", new Y.Doc({ gc: false }), { readOnly: true });
+  await reader.provider.waitSynced();
+  expect(reader.text.toJSON()).toBe("pay  EUR");
+  expect(Y.createDocFromSnapshot(reader.doc, version).getText().toJSON()).toBe("pay 100 EUR");
+});
+
 test("a viewer gets no deleted text after the last writer has left", async () => {
   const { client, provider, text } = openEditor();
   text.insert(0, "public secret");

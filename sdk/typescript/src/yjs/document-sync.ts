@@ -50,6 +50,7 @@ export class DocumentSync {
   private receivedUpdates: Update[] = [];
   /** The received updates that this session has sent. */
   private readonly ownUpdates = new WeakSet<Update>();
+  private readonly yjsOptions: { keepDeleted: boolean };
   private hasSynced = false;
   /** The Y.Doc or the session may now have what restored updates wait for. */
   private isReleaseDue = false;
@@ -65,7 +66,7 @@ export class DocumentSync {
     hasLocalChanges = false,
   ) {
     const { client, readOnly, reportWarning } = context;
-    const yjs = { keepDeleted: !doc.gc };
+    const yjs = (this.yjsOptions = { keepDeleted: !doc.gc });
     const source = {
       adoptEdits: (restored: RestoredEdits, metadata?: QueueMetadata) =>
         this.adoptEdits(restored, metadata),
@@ -140,6 +141,22 @@ export class DocumentSync {
     return this.session.state.isSynced && !this.session.persistence?.isBlocking;
   }
 
+  /** Applies the content of `previousDoc` as a cache would. No transaction may be running. */
+  inheritContent(previousDoc: Y.Doc): void {
+    let update: Update | undefined;
+    try {
+      update = parseUpdate(Y.encodeStateAsUpdate(previousDoc));
+    } catch {
+      // The DocumentSync of previousDoc reports the content that Yjs cannot encode.
+    }
+    if (!update) return;
+    this.runRemoteTransaction(() => {
+      this.applyUpdate(update);
+      this.detector.recordKnownValues(update.changes.insertions);
+      this.isReleaseDue = true;
+    });
+  }
+
   destroy(): void {
     this.doc.off("beforeTransaction", this.surrogateRepair.prepareTransaction);
     this.doc.off("beforeObserverCalls", this.recordTransaction);
@@ -194,8 +211,18 @@ export class DocumentSync {
     const { newChanges } = this;
     this.newChanges = undefined;
     if (newChanges) this.queueChanges(newChanges);
+    this.updateKeepDeleted();
     this.processChanges();
   };
+
+  /** Yjs reports no assignment to `doc.gc`, and only an Open or an upload carries `keepDeleted`. */
+  private updateKeepDeleted(): void {
+    const { session, yjsOptions } = this;
+    if (this.doc.gc || yjsOptions.keepDeleted) return;
+    yjsOptions.keepDeleted = true;
+    if (!session.readOnly && !session.state.error)
+      session.restartSession(new BivaneError("closed", "the Y.Doc's gc has become false"));
+  }
 
   /** Typing is stored locally even after a terminal error, for a later session to send. */
   private queueChanges(newChanges?: Changes): void {
@@ -303,7 +330,7 @@ export class DocumentSync {
 
   /** Applies the received and restored updates that are due, in one transaction. */
   private applyUpdates(): void {
-    const { doc, context, tracker, detector, restored } = this;
+    const { context, tracker, detector, restored } = this;
     const { isSynced, error } = this.session.state;
     // Restored updates must not overtake pages that wait for the store.
     if (isSynced && !this.hasAllUpdates) return;
@@ -327,9 +354,13 @@ export class DocumentSync {
       restored.releaseUpdates(isSynced, this.applyUpdate);
       for (const { changes } of updates) detector.recordKnownValues(changes.insertions);
     };
-    // The application's observers run at the end of the transaction, and may throw.
-    callIsolated(() => Y.transact(doc, applyAll, context.origin, false));
+    this.runRemoteTransaction(applyAll);
     if (detector.conflict && !hadConflict) context.reportWarning(detector.conflict);
+  }
+
+  /** The application's observers run at the end of the transaction, and may throw. */
+  private runRemoteTransaction(applyChanges: () => void): void {
+    callIsolated(() => Y.transact(this.doc, applyChanges, this.context.origin, false));
   }
 
   private readonly applyUpdate = ({ data }: Update): void => {

@@ -1,6 +1,6 @@
 import type * as Y from "yjs";
 import { Backoff } from "../backoff.ts";
-import { BivaneError } from "../errors.ts";
+import { BivaneError, hasErrorCode } from "../errors.ts";
 import type { SessionState } from "../state.ts";
 import { DocumentSync, type SyncContext } from "./document-sync.ts";
 
@@ -11,6 +11,8 @@ export class Subdocuments {
   private readonly children = new Map<Y.Doc, Subdocument>();
   /** The children that are not both synced and saved, or have a running transaction. A keystroke visits only these. */
   private readonly busyChildren = new Set<Subdocument>();
+  /** The children that were unloaded or removed with unsaved changes. */
+  private readonly unloadedChildren = new Set<Subdocument>();
 
   constructor(
     private readonly context: SyncContext,
@@ -57,6 +59,7 @@ export class Subdocuments {
         this.context,
         documentId,
         doc,
+        this.unloadedChildren,
         () => this.busyChildren.add(child),
         () => {
           this.updateChild(child);
@@ -78,6 +81,8 @@ export class Subdocuments {
     const isIdle = isSynced && isSaved && child.doc._transactionCleanups.length === 0;
     if (isFinished || isIdle) this.busyChildren.delete(child);
     else this.busyChildren.add(child);
+    if (child.isUnloaded && !isFinished) this.unloadedChildren.add(child);
+    else this.unloadedChildren.delete(child);
     if (isFinished && this.children.delete(child.doc)) child.destroy();
   }
 }
@@ -100,6 +105,7 @@ class Subdocument {
     private readonly context: SyncContext,
     private readonly documentId: string,
     readonly doc: Y.Doc,
+    private readonly unloadedInstances: ReadonlySet<Subdocument>,
     private readonly handleTransactionStart: () => void,
     private readonly handleChange: () => void,
   ) {
@@ -135,10 +141,22 @@ class Subdocument {
     this.handleChange();
   };
 
+  /** Neither a page nor the store delivers the changes that an earlier instance is still sending. */
+  private inheritContent(sync: DocumentSync): void {
+    for (const instance of this.unloadedInstances) {
+      if (this.isUnloaded || sync.state.error) return;
+      if (instance.documentId !== this.documentId || instance.failure) continue;
+      if (!hasErrorCode(instance.state.refusal, "yjs_id_conflict"))
+        sync.inheritContent(instance.doc);
+    }
+  }
+
   private createSync(): void {
     this.sync?.destroy();
     try {
       this.sync = new DocumentSync(this.context, this.documentId, this.doc, this.handleSyncChange);
+      // Yjs announces a new instance before the old one's end, and a transaction may be running.
+      queueMicrotask(() => this.inheritContent(this.sync!));
     } catch (error) {
       this.handleFailure(error as BivaneError);
     }
