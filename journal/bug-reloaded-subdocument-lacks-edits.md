@@ -7,8 +7,8 @@ that then created its missing body overwrote the draft in 8. Offline, it showed 
 
 **Cause.** The unloaded instance keeps its session and its queue in the store until it is saved. The new instance could therefore get those edits from neither.
 
-**Fix.** The new instance applies the content of each earlier one that is still sending, as it would a cache. Waiting for that one instead would never end offline, or after a refusal.
-An instance whose session has ended is not copied, because it has released its queue and may be another user's. Neither is one with an ID conflict.
+**Fix.** The new instance applies the content of each earlier one that has unsaved changes, as it would a cache. Waiting for that one instead would never end offline, or after a refusal.
+It then takes only that one's user's tokens. An instance with an ID conflict is not copied.
 
 **Cost.** Both instances may send the unsaved changes, so the log can have them twice until a compaction. The content is the same.
 

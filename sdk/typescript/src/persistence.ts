@@ -1,10 +1,11 @@
 import { Deferred, raceAbort, sleep } from "./async.ts";
-import type { ClaimedQueue, EditQueue, QueueMetadata, QueueName } from "./edit-store.ts";
+import type { ClaimedQueue, QueueMetadata, QueueName } from "./edit-store.ts";
 import { createStoreError, hasErrorCode, type BivaneError } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
 import type { Opened } from "./protocol.ts";
 import { QueueWriter } from "./queue-writer.ts";
 import {
+  deleteClaimedEdits,
   FIRST_RETRY_INTERVAL_MS,
   getNextRetryIntervalMs,
   type StoredEdits,
@@ -156,12 +157,12 @@ export class Persistence {
     const adoptions: Promise<void>[] = [];
     let unsentQueues: ClaimedQueue[] = [];
     for (const claimed of claimedQueues) {
-      const { queue, clientId, edits, metadata } = claimed;
+      const { clientId, edits, metadata } = claimed;
       const saved = this.listener.handleRestored({ clientId, edits }, metadata);
       if (saved) {
         const { adoptedClientIds = [] } = this.writer.metadata;
         this.writer.setMetadata("adoptedClientIds", [...adoptedClientIds, clientId]);
-        adoptions.push(saved.then(() => this.deleteQueue(queue, signal)));
+        adoptions.push(saved.then(() => this.deleteQueue(claimed, signal)));
       } else {
         unsentQueues.push(claimed);
         this.restoredCount += edits.length;
@@ -204,9 +205,9 @@ export class Persistence {
     return [...unsentQueues];
   }
 
-  private deleteQueue(queue: EditQueue, signal: AbortSignal): void {
+  private deleteQueue(claimed: ClaimedQueue, signal: AbortSignal): void {
     // A closed session has released the queue.
-    if (!signal.aborted) queue.deleteEdits(Infinity).catch(this.reportFailure);
+    if (!signal.aborted) deleteClaimedEdits(claimed).catch(this.reportFailure);
   }
 
   private stopBlocking(): void {

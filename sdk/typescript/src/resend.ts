@@ -129,11 +129,24 @@ async function sendRun(
   session.on("ack", handleAck);
   session.on("warning", reportWarning);
   try {
-    for (const edit of run) session.submit(edit.data);
+    const submittedCount = submitEdits(session, run);
     await raceAbort(Promise.allSettled([session.waitSynced(), session.waitSaved()]), signal);
     const { pendingCount, error } = session.state;
-    return { savedCount: run.length - pendingCount, error, lastSeq: session.lastSeq };
+    return { savedCount: submittedCount - pendingCount, error, lastSeq: session.lastSeq };
   } finally {
     session.close();
   }
+}
+
+/** Returns how many of `edits` the session takes. A queue may exceed its limit, with edits that have an ack. */
+function submitEdits(session: Session, edits: PendingEdit[]): number {
+  for (const [index, { data }] of edits.entries()) {
+    try {
+      session.submit(data);
+    } catch (error) {
+      if (hasErrorCode(error, "too_many_pending_edits")) return index;
+      throw error;
+    }
+  }
+  return edits.length;
 }

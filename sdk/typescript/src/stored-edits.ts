@@ -102,7 +102,7 @@ export class StoredEdits {
         );
         continue;
       }
-      claimed.queue.deleteEdits(Infinity).catch((cause) => reportWarning(createStoreError(cause)));
+      deleteClaimedEdits(claimed).catch((cause) => reportWarning(createStoreError(cause)));
       options.handleResult(claimed);
     }
   }
@@ -251,4 +251,9 @@ export class StoredEdits {
     }
     return session.historyId;
   }
+}
+
+/** Keeps the edits after those of the claim, because an unloading page's copies reach other tabs late. */
+export function deleteClaimedEdits({ queue, edits }: ClaimedQueue): Promise<void> {
+  return queue.deleteEdits(edits.at(-1)?.clientSeq ?? 0);
 }

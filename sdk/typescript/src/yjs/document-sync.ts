@@ -20,6 +20,7 @@ import { UpdateSender } from "./update-sender.ts";
 import {
   getDocumentChanges,
   getTransactionChanges,
+  listChangingTransactions,
   parseUpdate,
   reencodeUpdates,
   type Update,
@@ -34,6 +35,8 @@ export interface SyncContext {
   readOnly: boolean;
   /** The origin of the transactions that apply stored updates. */
   origin: unknown;
+  /** The only user whose tokens the session takes. Default: that of the client. */
+  subject?: string;
   reportWarning: (error: BivaneError) => void;
 }
 
@@ -65,7 +68,7 @@ export class DocumentSync {
     /** The Y.Doc has had local changes without a DocumentSync. Its content does not show deletions. */
     hasLocalChanges = false,
   ) {
-    const { client, readOnly, reportWarning } = context;
+    const { client, readOnly, subject, reportWarning } = context;
     const yjs = (this.yjsOptions = { keepDeleted: !doc.gc });
     const source = {
       adoptEdits: (restored: RestoredEdits, metadata?: QueueMetadata) =>
@@ -74,7 +77,8 @@ export class DocumentSync {
       handleStoreRead: this.scheduleRelease,
       handleRestart: (reason: BivaneError) => this.handleRestart(reason),
     };
-    const session = (this.session = client.openSession(documentId, { readOnly }, { yjs, source }));
+    const overrides = { yjs, source, ...(subject && { subject }) };
+    const session = (this.session = client.openSession(documentId, { readOnly }, overrides));
     this.tracker = new ChangeTracker(doc, session.persistence);
     this.detector = new ConflictDetector(doc, documentId);
     this.restored = new RestoredUpdates(doc, this.tracker, this.detector, reportWarning);
@@ -112,6 +116,7 @@ export class DocumentSync {
     doc.on("afterTransactionCleanup", this.finishTransaction);
     // An observer's transaction may already have changed the content of the one that it observes.
     doc.on("afterAllTransactions", this.queueTransactions);
+    doc.on("destroy", this.handleDocDestroy);
     const changes = getDocumentChanges(doc);
     this.tracker.recordChanges(changes);
     this.surrogateRepair.recordInsertions(changes.insertions);
@@ -125,15 +130,33 @@ export class DocumentSync {
   get state(): SessionState {
     const { tracker, session, restored } = this;
     const { conflict } = this.detector;
-    const isRestoring = restored.pendingCount > 0 || session.persistence?.isRestoring;
     const { refusal, error } = session.state;
     return {
       isSynced: this.hasAllUpdates && this.receivedUpdates.length === 0,
-      isSaved: tracker.isSaved && !isRestoring && !conflict,
+      isSaved: !this.hasUnsavedChanges && !session.persistence?.isRestoring,
       pendingCount: tracker.queuedCount - tracker.savedCount + restored.pendingCount,
       refusal: conflict ?? this.sender.refusal ?? restored.refusal ?? refusal,
       error,
     };
+  }
+
+  /** Unlike `state.isSaved`, this ignores a local store that has not been read. */
+  get hasUnsavedChanges(): boolean {
+    const { tracker, restored, detector } = this;
+    return (
+      !tracker.isSaved ||
+      restored.pendingCount > 0 ||
+      !!detector.conflict ||
+      this.hasUnreportedChanges
+    );
+  }
+
+  /** Yjs reports a transaction, and sets its `afterState`, only after it and all earlier ones have ended. */
+  private get hasUnreportedChanges(): boolean {
+    return listChangingTransactions(this.doc).some(
+      ({ afterState, local, origin }) =>
+        afterState.size === 0 && (local || origin !== this.context.origin),
+    );
   }
 
   /** Both the document and the local store have been read. An application would act on content that lacks either. */
@@ -141,20 +164,21 @@ export class DocumentSync {
     return this.session.state.isSynced && !this.session.persistence?.isBlocking;
   }
 
-  /** Applies the content of `previousDoc` as a cache would. No transaction may be running. */
-  inheritContent(previousDoc: Y.Doc): void {
+  /** Applies the content of `previousDoc` as a cache would, and reports success. No transaction may be running. */
+  inheritContent(previousDoc: Y.Doc): boolean {
     let update: Update | undefined;
     try {
       update = parseUpdate(Y.encodeStateAsUpdate(previousDoc));
     } catch {
       // The DocumentSync of previousDoc reports the content that Yjs cannot encode.
     }
-    if (!update) return;
+    if (!update) return false;
     this.runRemoteTransaction(() => {
       this.applyUpdate(update);
       this.detector.recordKnownValues(update.changes.insertions);
       this.isReleaseDue = true;
     });
+    return true;
   }
 
   destroy(): void {
@@ -162,20 +186,41 @@ export class DocumentSync {
     this.doc.off("beforeObserverCalls", this.recordTransaction);
     this.doc.off("afterTransactionCleanup", this.finishTransaction);
     this.doc.off("afterAllTransactions", this.queueTransactions);
+    this.doc.off("destroy", this.handleDocDestroy);
     // An observer may call this before its transaction is queued.
+    if (this.hasUnreportedChanges) this.recordAllChanges();
     if (this.newChanges) this.queueChanges(this.newChanges);
     this.sendChanges();
     this.session.close();
   }
 
+  private recordAllChanges(): void {
+    this.tracker.recordChanges(getDocumentChanges(this.doc));
+    this.newChanges ??= new Changes();
+  }
+
+  /** A destroyed Y.Doc has no listeners, and so does not report the end of its running transactions. */
+  private readonly handleDocDestroy = (): void => {
+    if (
+      this.doc._transactionCleanups.length === 0 ||
+      hasErrorCode(this.session.state.error, "closed")
+    )
+      return;
+    this.recordAllChanges();
+    queueMicrotask(() => {
+      this.recordAllChanges();
+      this.queueTransactions();
+    });
+  };
+
   private readonly recordTransaction = (transaction: Y.Transaction): void => {
+    this.scheduleCleanupCheck();
     this.surrogateRepair.restoreSuccessors(transaction);
     const changes = getTransactionChanges(transaction);
     if (changes.isEmpty) return;
     if (transaction.origin instanceof Y.UndoManager) correctOrigins(this.doc, changes.insertions);
     const unpairedIds = this.surrogateRepair.recordInsertions(changes.insertions);
     transaction.meta.set(this, { changes, unpairedIds });
-    this.scheduleCleanupCheck();
     this.tracker.recordChanges(changes);
     // An update without an origin is an import. Those of a cache can wait there until the sync.
     if (transaction.local || transaction.origin === null) this.newChanges ??= new Changes();

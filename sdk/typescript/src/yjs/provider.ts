@@ -10,6 +10,7 @@ import { AwarenessBinding } from "./awareness.ts";
 import { guardClientIds } from "./client-ids.ts";
 import { DocumentSync } from "./document-sync.ts";
 import { Subdocuments } from "./subdocuments.ts";
+import { listChangingTransactions } from "./updates.ts";
 
 /** The options of a YjsProvider. */
 export interface YjsProviderOptions {
@@ -115,7 +116,9 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
   };
 
   protected computeState(): SessionState {
-    const isTracked = !this.hasUntrackedChanges;
+    const isChanging =
+      this.phase === "disconnected" && listChangingTransactions(this.doc).length > 0;
+    const isTracked = !this.hasUntrackedChanges && !isChanging;
     if (!this.binding) return { isSynced: false, isSaved: isTracked, pendingCount: 0 };
     const { sync, subdocuments } = this.binding;
     const state = subdocuments?.mergeState(sync.state) ?? sync.state;

@@ -47,8 +47,14 @@ export class Subdocuments {
     for (const subdoc of doc.subdocs) this.addChild(subdoc, subdoc.shouldLoad);
   }
 
-  private readonly handleSubdocs = ({ added, loaded }: Record<"added" | "loaded", Set<Y.Doc>>) => {
+  private readonly handleSubdocs = ({
+    added,
+    loaded,
+    removed,
+  }: Record<"added" | "loaded" | "removed", Set<Y.Doc>>) => {
     for (const doc of new Set([...added, ...loaded])) this.addChild(doc, loaded.has(doc));
+    // Another listener may load the new instance before the old one's event "destroy".
+    for (const doc of removed) if (!doc._item) this.children.get(doc)?.handleUnload();
     this.handleChange();
   };
 
@@ -63,6 +69,7 @@ export class Subdocuments {
         () => this.busyChildren.add(child),
         () => {
           this.updateChild(child);
+          if (child.isUnloaded) this.updateInstances(doc.guid);
           this.handleChange();
         },
       );
@@ -74,10 +81,23 @@ export class Subdocuments {
     this.updateChild(child);
   }
 
+  private updateInstances(guid: string): void {
+    for (const child of this.unloadedChildren) if (child.doc.guid === guid) this.updateChild(child);
+  }
+
+  /** Reports whether the unloaded `child` has failed, and its changes are another instance's or have no subdocument. */
+  private isObsolete({ doc, failure, isInherited }: Subdocument): boolean {
+    if (!hasErrorCode(failure, "deleted")) return !!failure && isInherited;
+    return [...this.children.values()].every(
+      (child) => child.isUnloaded || child.doc.guid !== doc.guid,
+    );
+  }
+
   private updateChild(child: Subdocument): void {
     const { isSynced, isSaved } = child.state;
     // The last changes of a subdocument that was unloaded or removed are still sent.
-    const isFinished = child.isUnloaded && (isSaved || this.context.readOnly);
+    const isFinished =
+      child.isUnloaded && (isSaved || this.context.readOnly || this.isObsolete(child));
     const isIdle = isSynced && isSaved && child.doc._transactionCleanups.length === 0;
     if (isFinished || isIdle) this.busyChildren.delete(child);
     else this.busyChildren.add(child);
@@ -95,9 +115,11 @@ function isLoadingSubdocuments(doc: Y.Doc): boolean {
 /** One subdocument. Its failure is an error only while it has changes that are not stored. */
 class Subdocument {
   isUnloaded = false;
-  private sync?: DocumentSync;
+  /** A later instance has this one's content. */
+  isInherited = false;
   /** Why `sync` could not be created, or has ended. */
-  private failure?: BivaneError;
+  failure?: BivaneError;
+  private sync?: DocumentSync;
   private readonly backoff = new Backoff();
   private retryTimer?: ReturnType<typeof setTimeout>;
 
@@ -119,8 +141,9 @@ class Subdocument {
     const { sync, failure } = this;
     const state = sync?.state ?? { ...IDLE_STATE, isSaved: this.doc.store.clients.size === 0 };
     if (!failure) return state;
-    const isError = !state.isSaved && failure.code !== "not_found";
-    return { ...state, isSynced: true, error: isError ? failure : undefined };
+    const isSaved = sync ? !sync.hasUnsavedChanges : state.isSaved;
+    const isError = !isSaved && failure.code !== "not_found";
+    return { ...state, isSynced: true, isSaved, error: isError ? failure : undefined };
   }
 
   readonly startSync = (): void => {
@@ -136,27 +159,33 @@ class Subdocument {
     this.sync?.destroy();
   }
 
-  private readonly handleUnload = (): void => {
+  readonly handleUnload = (): void => {
     this.isUnloaded = true;
     this.handleChange();
   };
 
-  /** Neither a page nor the store delivers the changes that an earlier instance is still sending. */
-  private inheritContent(sync: DocumentSync): void {
-    for (const instance of this.unloadedInstances) {
-      if (this.isUnloaded || sync.state.error) return;
-      if (instance.documentId !== this.documentId || instance.failure) continue;
-      if (!hasErrorCode(instance.state.refusal, "yjs_id_conflict"))
-        sync.inheritContent(instance.doc);
-    }
+  /** Neither a page nor the store delivers the unsaved changes of an earlier instance. */
+  private inheritContent(predecessor: Subdocument): void {
+    if (this.isUnloaded || this.sync!.state.error) return;
+    if (!this.sync!.inheritContent(predecessor.doc)) return;
+    predecessor.isInherited = true;
+    predecessor.handleChange();
   }
 
   private createSync(): void {
     this.sync?.destroy();
+    const predecessors = [...this.unloadedInstances].filter(
+      (other) =>
+        other.documentId === this.documentId &&
+        !hasErrorCode(other.state.refusal, "yjs_id_conflict"),
+    );
+    // Their changes must not be sent with another user's token.
+    const subject = predecessors.map(({ sync }) => sync?.session.subject).find(Boolean);
+    const context = { ...this.context, subject };
     try {
-      this.sync = new DocumentSync(this.context, this.documentId, this.doc, this.handleSyncChange);
-      // Yjs announces a new instance before the old one's end, and a transaction may be running.
-      queueMicrotask(() => this.inheritContent(this.sync!));
+      this.sync = new DocumentSync(context, this.documentId, this.doc, this.handleSyncChange);
+      // A transaction of this instance may be running.
+      for (const other of predecessors) queueMicrotask(() => this.inheritContent(other));
     } catch (error) {
       this.handleFailure(error as BivaneError);
     }

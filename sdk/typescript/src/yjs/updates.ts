@@ -77,6 +77,13 @@ export function getTransactionChanges(transaction: Y.Transaction): Changes {
   return changes;
 }
 
+/** Returns the running transactions of `doc` that have changed it. */
+export function listChangingTransactions(doc: Y.Doc): Y.Transaction[] {
+  return doc._transactionCleanups.filter(
+    ({ changed, deleteSet }) => changed.size > 0 || deleteSet.clients.size > 0,
+  );
+}
+
 /**
  * Returns `changes` of `doc` without the deletions that every Y.Doc makes by itself: those of an
  * overwritten map value, and of the content of a deleted type. No update need contain them.

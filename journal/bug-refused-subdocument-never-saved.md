@@ -1,0 +1,14 @@
+# A refused subdocument left its provider unsaved for good
+
+**Found by** a model acting as an independent tester, in Chromium. 6312968 has it too.
+
+**Symptom.** `state.error` stayed set after a page had only loaded a subdocument that it may not open, after a deleted subdocument had been removed, and after a refused one had been loaded again with access (YJS-7).
+
+**Cause.** A session that ended before its store was read counted as unsaved. An unloaded instance stayed until it was saved, which an ended session never is.
+
+**Fix.** Only changes count. An unloaded instance that has failed is dropped once [a later one has its content](bug-reloaded-subdocument-lacks-edits.md), or if its document is deleted and it has no later instance.
+Otherwise it stays an error, because its changes are not saved.
+
+**Cost.** None is known.
+
+**Test.** The last four tests in `sdk/typescript/test/yjs-nested-changes.test.ts`.

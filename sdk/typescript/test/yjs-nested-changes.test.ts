@@ -1,0 +1,159 @@
+/** Changes that Yjs reports late or never: in listeners, and in subdocuments that are unloaded. */
+import { expect, onTestFinished, test } from "vitest";
+import * as Y from "yjs";
+import { Deferred } from "../src/async.ts";
+import { BivaneError, type ClientOptions } from "../src/index.ts";
+import { YjsProvider } from "../src/yjs/index.ts";
+import { signToken } from "../../../web/testing/token-server.ts";
+import { createClient, selectSite, useCluster } from "./fixtures.ts";
+import { useYjsDocument } from "./yjs-fixtures.ts";
+import { FixedStore } from "./yjs-store.ts";
+
+const getCluster = useCluster();
+const { getDocumentId, createAdminClient, openEditor, readStoredText } = useYjsDocument(getCluster);
+
+const addChild = (parent: Y.Doc) =>
+  parent.getMap<Y.Doc>("children").set("child", new Y.Doc({ guid: "child", autoLoad: true }));
+const getChild = (parent: Y.Doc) => parent.getMap<Y.Doc>("children").get("child")!;
+
+async function readChildText() {
+  const { doc, provider } = openEditor("frankfurt");
+  await provider.waitSynced();
+  return getChild(doc).getText().toJSON();
+}
+
+/** Opens a document whose subdocuments get their tokens from `getChildToken`. */
+async function openParent(
+  getChildToken: () => string | Promise<string>,
+  store?: ClientOptions["store"],
+) {
+  const getToken = (id: string) => (id === getDocumentId() ? "" : getChildToken());
+  const client = createClient({ sites: selectSite(getCluster()), getToken, store });
+  const doc = new Y.Doc();
+  onTestFinished(() => doc.destroy());
+  const provider = new YjsProvider(client, getDocumentId(), doc);
+  await provider.waitSynced();
+  return { client, doc, provider };
+}
+
+function denyAccess(): never {
+  throw new BivaneError("permission_denied", "no access");
+}
+
+test("waitSaved covers a change in an observer of a remote change", async () => {
+  const [writer, bot] = [openEditor(), openEditor("london")];
+  await bot.provider.waitSynced();
+  const answer = "a".repeat(300_000);
+  const closed = new Deferred();
+  bot.text.observe((_, { local }) => {
+    if (local) return;
+    bot.text.insert(1, answer);
+    void bot.provider.waitSaved().then(() => closed.resolve(bot.client.close()));
+  });
+  writer.text.insert(0, "?");
+  await closed.promise;
+  expect(await readStoredText()).toHaveLength(answer.length + 1);
+});
+
+test.each([true, false])("a running transaction is unsaved with connect: %s", async (connect) => {
+  const { doc, provider, text } = openEditor("paris", undefined, { connect });
+  await provider.waitSaved();
+  doc.transact(() => {
+    text.insert(0, "a");
+    expect(provider.state.isSaved).toBe(false);
+  });
+});
+
+test("a provider that is destroyed within a transaction sends its changes", async () => {
+  const { doc, provider, text } = openEditor();
+  await provider.waitSynced();
+  doc.transact(() => {
+    text.insert(0, "last");
+    provider.destroy();
+  });
+  await expect.poll(readStoredText).toBe("last");
+});
+
+test("an exception in a listener of subdocs ends the provider", async () => {
+  const { doc, provider, text } = openEditor();
+  addChild(doc).destroy();
+  await provider.waitSaved();
+  doc.once("subdocs", denyAccess);
+  expect(() => getChild(doc).load()).toThrow("no access");
+  text.insert(0, "unreported");
+  await expect(provider.waitSaved()).rejects.toMatchObject({ code: "invalid_yjs_document" });
+});
+
+test.each(["observer", "update listener", "transaction"])(
+  "a subdocument that its %s unloads keeps that change",
+  async (unloader) => {
+    const { doc, provider } = openEditor();
+    const child = addChild(doc);
+    await Promise.all([provider.waitSynced(), provider.waitSaved()]);
+    if (unloader === "observer") child.getText().observe(() => child.destroy());
+    if (unloader === "update listener") child.once("update", () => child.destroy());
+    child.transact(() => {
+      child.getText().insert(0, "first");
+      if (unloader === "transaction") child.destroy();
+      child.getText().insert(5, " second");
+    });
+    await expect.poll(() => provider.state.isSaved).toBe(true);
+    expect(await readChildText()).toBe("first second");
+  },
+);
+
+test("a refused subdocument without changes is no error before its store is read", async () => {
+  const store = new FixedStore(getDocumentId(), []);
+  const { doc, provider } = await openParent(denyAccess, store);
+  store.claimQueues = () => new Promise(() => {});
+  addChild(doc);
+  await provider.waitSynced();
+  await provider.waitSaved();
+  expect(provider.state.error).toBeUndefined();
+});
+
+test("the changes of a refused subdocument are saved when it is loaded again with access", async () => {
+  let hasAccess = false;
+  const { doc, provider } = await openParent(() => (hasAccess ? "" : denyAccess()));
+  addChild(doc).getText().insert(0, "draft");
+  await expect(provider.waitSaved()).rejects.toMatchObject({ code: "permission_denied" });
+  getChild(doc).destroy();
+  expect(provider.state.isSaved).toBe(false);
+  hasAccess = true;
+  getChild(doc).load();
+  await expect.poll(() => provider.state).toMatchObject({ isSaved: true, error: undefined });
+  expect(await readChildText()).toBe("draft");
+});
+
+test("a reloaded subdocument with unsaved changes refuses the next user's token", async () => {
+  let sub = "first";
+  const { client, doc, provider } = await openParent(() =>
+    signToken({ sub, prefix: "", permissions: ["admin"] }),
+  );
+  const child = addChild(doc);
+  await Promise.all([provider.waitSynced(), provider.waitSaved()]);
+  sub = "second";
+  client.setSites([]);
+  child.getText().insert(0, "draft");
+  child.destroy();
+  getChild(doc).load();
+  const codes: string[] = [];
+  provider.on("warning", ({ code }) => codes.push(code));
+  client.setSites(selectSite(getCluster()));
+  // The earlier instance still has the first user's token.
+  await expect.poll(() => codes).toContain("permission_denied");
+});
+
+test("the error of a deleted subdocument ends when it is removed", async () => {
+  const { doc, provider } = openEditor();
+  const child = addChild(doc);
+  await provider.waitSynced();
+  await createAdminClient().delete(`${getDocumentId()}/child`);
+  child.getText().insert(0, "late");
+  await expect(provider.waitSaved()).rejects.toMatchObject({ code: "deleted" });
+  child.destroy();
+  expect(provider.state.isSaved).toBe(false);
+  doc.getMap("children").delete("child");
+  await provider.waitSaved();
+  expect(provider.state.error).toBeUndefined();
+});
