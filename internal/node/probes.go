@@ -20,6 +20,8 @@ const conditionRecovery, conditionOverload = "recovery", "overload"
 
 var refusalOverloaded = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is overloaded: requests wait for CPU or memory")
 
+var refusalNoTokenKeys = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node refuses every token, because no file in token_key_files has a key")
+
 func serveProbe(check func() *wire.Error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if refusal := check(); refusal != nil {
@@ -61,6 +63,8 @@ func (n *node) checkReadiness(excluded ...string) *wire.Error {
 	switch {
 	case n.isStopping.Load():
 		return refusalStopping
+	case refusal == nil && n.secrets.verifier.LacksKeys():
+		return refusalNoTokenKeys
 	case refusal == nil:
 		if n.loop.Admission().IsOverloaded() && !slices.Contains(excluded, conditionOverload) {
 			refusal = refusalOverloaded

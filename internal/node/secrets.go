@@ -1,10 +1,12 @@
 package node
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -82,11 +84,21 @@ func (s *secrets) loadHTTPSCertificate() error {
 // reloadFiles replaces each secret whose files are valid.
 func (s *secrets) reloadFiles() error {
 	s.fileVersions = s.readFileVersions()
-	err := errors.Join(s.credentials.Reload(), s.loadHTTPSCertificate(), s.verifier.Reload())
-	if errors.As(err, new(*fs.PathError)) || errors.Is(err, auth.ErrKeysMissing) {
-		s.fileVersions = nil // The cause may be transient, such as the limit on open files, or a grace period may end.
+	err := s.credentials.Reload()
+	if err == nil || !haveSameContent(s.config.CertFile, s.config.TLSCertFile) {
+		err = errors.Join(err, s.loadHTTPSCertificate())
+	}
+	err = errors.Join(err, s.verifier.Reload())
+	if errors.As(err, new(*fs.PathError)) || errors.Is(err, auth.ErrKeysMissing) || errors.As(err, new(*tls.CertificateVerificationError)) {
+		s.fileVersions = nil // The cause may be transient, such as the limit on open files or a NotBefore, or a grace period may end.
 	}
 	return err
+}
+
+func haveSameContent(path, otherPath string) bool {
+	content, err := os.ReadFile(path)
+	otherContent, otherErr := os.ReadFile(otherPath)
+	return err == nil && otherErr == nil && bytes.Equal(content, otherContent)
 }
 
 func (s *secrets) haveFilesChanged() bool {

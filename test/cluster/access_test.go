@@ -126,3 +126,18 @@ func TestNodeWithoutKeysOrClusterTakesNoRemoval(t *testing.T) {
 	d.startNode(3, 0, withoutTokenKeys)
 	requireRefusal(t, "no cluster yet", d.directory, "node", "remove", "--lost", "--force", "node-1", "--admin-url=http://"+d.getAddress(3, adminPort))
 }
+
+func TestNodeWhoseLastTokenKeyIsRevokedIsNotReady(t *testing.T) {
+	d := prepareDeployment(t)
+	d.startCluster(0)
+	d.waitUntilWritable(0)
+	key, err := os.ReadFile(d.getPath("token.pub"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(d.getPath("token.pub"), nil, 0o600))
+	d.waitUntilRefused(0, "no file in token_key_files has a key")
+
+	require.NoError(t, os.WriteFile(d.getPath("token.pub"), key, 0o600))
+	waitUntil(t, func(t *assert.CollectT) {
+		assert.Equal(t, http.StatusOK, d.getStatus(http.MethodGet, "http://"+d.getAddress(0, adminPort)+"/readyz", ""))
+	})
+}

@@ -87,6 +87,11 @@ func (v *Verifier) Reload() error {
 	return nil
 }
 
+// LacksKeys reports whether every key has been revoked, so that no token is valid.
+func (v *Verifier) LacksKeys() bool {
+	return v != nil && len(v.keySet.Load().keys) == 0
+}
+
 func (s *keySet) hasKey(key publicKey) bool {
 	return slices.ContainsFunc(s.keys, func(other publicKey) bool { return other.Equal(key) })
 }
