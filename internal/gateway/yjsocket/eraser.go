@@ -163,7 +163,7 @@ func (e *eraser) needsErasure(documentID string, editor *service.OpenOptions, pa
 	}
 	// An editor's own page has HasNoEditor if its read was forwarded, because such a read does not subscribe.
 	if !page.HasNoEditor || editor != nil {
-		return mayHoldDeletedContent(page, version.seq, editor)
+		return e.mayHoldDeletedContent(page, version, editor)
 	}
 	lastSeq, editBytes := page.Snapshot.GetSeq(), 0
 	for _, edit := range page.Edits {
@@ -175,23 +175,33 @@ func (e *eraser) needsErasure(documentID string, editor *service.OpenOptions, pa
 	return lastSeq != 0 && (lastSeq < page.Seq || followsOthers || editBytes > largeInputBytes || slices.ContainsFunc(page.Edits, mayDelete))
 }
 
-// mayHoldDeletedContent merges page up to maxSeq, without the edits of editor, which may be nil. If page continues after a seq,
+// mayHoldDeletedContent merges page up to version, without the edits of editor, which may be nil. If page continues after a seq,
 // deletions of earlier content do not count, because an erasure would make its reader download the whole document.
-func mayHoldDeletedContent(page *wire.Page, maxSeq uint64, editor *service.OpenOptions) bool {
+func (e *eraser) mayHoldDeletedContent(page *wire.Page, version documentVersion, editor *service.OpenOptions) bool {
 	entries := [][]byte{page.Snapshot.GetData()}
 	lastSeq, sizeBytes := page.Snapshot.GetSeq(), len(entries[0])
 	for _, edit := range page.Edits {
-		if lastSeq = edit.Seq; lastSeq > maxSeq {
+		if lastSeq = edit.Seq; lastSeq > version.seq {
 			break
 		}
 		if editor == nil || edit.ClientId != editor.ClientID || edit.Subject != editor.Subject {
 			entries, sizeBytes = append(entries, edit.Data), sizeBytes+len(edit.Data)
 		}
 	}
-	if lastSeq != 0 && lastSeq < maxSeq {
+	if lastSeq != 0 && lastSeq < version.seq {
 		return true
 	}
-	return len(entries) > 1 && (sizeBytes > largeInputBytes || hasDeletedContent(entries))
+	editCount := uint64(len(entries) - 1)
+	if editCount == 0 {
+		return false
+	}
+	if sizeBytes > largeInputBytes || hasDeletedContent(entries) {
+		return true
+	}
+	if page.Snapshot.GetSeq()+editCount == version.seq { // The entries are all of version.
+		e.cleanVersions.Add(version, struct{}{})
+	}
+	return false
 }
 
 // hasDeletedContent reports whether a compaction of entries would discard content. It ignores invalid ones.
