@@ -191,3 +191,20 @@ func TestFencedRequestKeepsItsDeadline(t *testing.T) {
 	require.True(t, wasResent)
 	require.Less(t, c.Now()-startedAt, service.RequestTimeout+farRTT)
 }
+
+func TestRefusedRepetitionFencesItsAttemptWithoutACachedFenceCount(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	newRequest := func() *wire.Request {
+		return &wire.Request{HasAbandonedAttempt: true, Operation: &wire.Request_Append{Append: newAppend(3, "late")}}
+	}
+	// The first refusal raises the count to 1, which the gateway of the second has not cached.
+	for _, siteIndex := range []int{0, lateEntrySite} {
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, c.submitRequest(siteIndex, newRequest()).Error.GetCode())
+	}
+	c.appendEdits(0, 2, "second")
+	lateAttempt := newRequest()
+	lateAttempt.HasAbandonedAttempt, lateAttempt.IsFencedByClient, lateAttempt.FenceCount = false, true, 1
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_FENCED, c.submitRequest(lateEntrySite, lateAttempt).Error.GetCode())
+	require.Equal(t, []string{"first", "second"}, c.readEdits(0, 0))
+}

@@ -35,6 +35,8 @@ type submission struct {
 	receivedAt time.Duration
 	// isRetry is set once an earlier attempt may have taken effect.
 	isRetry bool
+	// isRepetition is set if an earlier submission was abandoned. Its attempts may have had a count that the cache has lost.
+	isRepetition bool
 }
 
 // submitToSite runs a request of this gateway. Only here may a request get a newer fence count, which
@@ -46,6 +48,7 @@ func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wir
 	}
 	m.router.AssignRequestID(request)
 	submitted := submission{manager: m, key: key, request: request, done: done, receivedAt: m.env.Clock.Now() - request.GetElapsed()}
+	submitted.isRepetition = request.HasAbandonedAttempt
 	if !request.IsFencedByClient {
 		request.FenceCount = m.fenceCounts[submitted.getFenceID()]
 	}
@@ -92,7 +95,7 @@ func (s submission) handleResponse(response *wire.Response, responder *link.Peer
 		next := s.copyRequest()
 		next.FenceCount, s.isRetry = response.FenceCount, true
 		// An abandoned snapshot or move that has raised the count is still valid under it.
-		next.HasAbandonedAttempt = s.request.GetAppend() == nil && (s.request.HasAbandonedAttempt || failure.FollowsEarlierAttempt)
+		next.HasAbandonedAttempt = s.isRepetition || s.request.GetAppend() == nil && (s.request.HasAbandonedAttempt || failure.FollowsEarlierAttempt)
 		s.retryAfter(0, next, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request timed out: %s", failure.Message))
 		return
 	}
