@@ -13,10 +13,13 @@ With default settings, model testers lost 117 updates of 500 documents of 1.5 MB
 **Fix.** No timeout runs while the node itself delays an update.
 
 - Every room that fails for memory before a client has received it frees its history. Documents reload from a FIFO queue without a timeout: four small ones at once, or one that is large or has failed again, which needs no headroom.
-- After its minute, an update is discarded only if the loaded document lacks its dependency, or the load has made no progress for a minute. While the fabric answers `overloaded`, that is ten minutes.
+- An update is discarded only if the loaded document has lacked its dependency for a minute, or the load has made no progress for a minute. While the fabric answers `overloaded`, that is ten minutes.
 - After the minute, one reload at a time may exceed the budget, because the waiting connections may be what fills it. For the same reason, an update that has waited a minute for admission is sent without it.
 
 On separate processes, both bursts then lost no update, with a peak RSS of 978 to 1,078 MiB.
+
+At first the time in the queue counted toward that minute. Another model tester then lost the second update of a client, whose first waited for the same load
+(`TestHeldChangeWaitsForItsDependencyAfterADelayedLoad`).
 
 **Cost.** An update may be stored later than a minute after its client has left. A node that stays full for a minute can exceed its budget by one document. An unavailable document delays the queue
 for 5 s, or until its updates expire if it is that one document.

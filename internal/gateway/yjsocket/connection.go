@@ -86,8 +86,10 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	query, queryFailure := parseParameters(r.URL.RawQuery)
 	c.hasTokenInURL, c.isSingleProvider = query.token != "", query.isSingleProvider
 	c.token = strings.Clone(cmp.Or(auth.GetBearerToken(r), query.token))
+	// An unhealthy node may have a wrong clock, so its refusal of a token is not final.
+	healthFailure := h.config.CheckHealth()
 	grant, tokenFailure := h.config.Verifier.Authorize(c.token, documentID, auth.Read)
-	if failure := cmp.Or(idFailure, queryFailure, tokenFailure, h.config.CheckHealth()); failure != nil {
+	if failure := cmp.Or(idFailure, queryFailure, healthFailure, tokenFailure); failure != nil {
 		c.closeWithError(failure)
 		c.socket.Serve(c)
 		return

@@ -198,3 +198,21 @@ func TestChangeIsStoredAlthoughTheNodeAdmitsNoEditForTheRetryTimeout(t *testing.
 	author.sendMessage(yjs.MessageUpdate, offlineEdit)
 	f.waitForSeq(2)
 }
+
+func TestHeldChangeWaitsForItsDependencyAfterADelayedLoad(t *testing.T) {
+	const retryTimeout = 3 * time.Second
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(storedEdit)
+	overload := overloadedService{f.service, make(chan struct{})}
+	f = f.startGateway(gateway.Config{Service: overload, YjsLimits: yjsocket.Limits{RetryTimeout: retryTimeout}})
+	change := laterChanges["replacement"]
+	f.sendAndLeave(yjs.StateVector{1: 4}, change)
+	time.Sleep(2 * retryTimeout)
+	close(overload.ended)
+	f.waitUntil("the document is loaded", func() bool {
+		return f.getMetric("bivane_yjs_memory_bytes") > 0 || f.GetYjsHandler().CountWriters() == 0
+	})
+	time.Sleep(settleDelay)
+	f.appendWithoutGateway(offlineEdit)
+	f.requireStored(storedEdit, offlineEdit, change)
+}

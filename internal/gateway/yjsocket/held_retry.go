@@ -22,6 +22,9 @@ type heldRetry struct {
 	startedAt, progressAt time.Time
 	loadedPageCount       int64
 	hasReloaded           bool
+	// loadedDuration is how long the updates have waited in a loaded room, up to loadedAt. That is zero while none is loaded.
+	loadedDuration time.Duration
+	loadedAt       time.Time
 	// spilled is nil unless the held updates are on disk. They are then in memory only during a check.
 	spilled *spilledUpdates
 	// checkedRoom had applied checkedPageCount pages before the last check.
@@ -129,9 +132,12 @@ func (r *heldRetry) releaseSpilled() {
 	}
 }
 
-// hasExpired reports whether retryTimeout has passed, and the document is either loaded or has been unavailable for
-// that long. The time for which this node delays the load does not count as unavailability.
+// hasExpired reports whether the document has been loaded, or has been unavailable, for retryTimeout.
+// The time for which this node delays the load counts as neither, because a dependency may wait for the same load.
 func (r *heldRetry) hasExpired() bool {
+	if !r.loadedAt.IsZero() {
+		r.loadedDuration, r.loadedAt = r.loadedDuration+time.Since(r.loadedAt), time.Time{}
+	}
 	failure := r.room.failure.Load()
 	switch {
 	case failure.GetCode() == protocol.CodeOverloaded:
@@ -139,7 +145,8 @@ func (r *heldRetry) hasExpired() bool {
 	case failure != nil:
 		return time.Since(r.progressAt) >= r.retryTimeout
 	case r.room.isLoaded.Load():
-		return time.Since(r.startedAt) >= r.retryTimeout
+		r.loadedAt = time.Now()
+		return r.loadedDuration >= r.retryTimeout
 	}
 	if r.room.inbox.receivedPageCount.Load() != r.loadedPageCount {
 		r.loadedPageCount, r.progressAt = r.room.inbox.appliedPageCount.Load(), time.Now()

@@ -10,6 +10,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
@@ -168,4 +169,14 @@ func TestRepeatedHandshakeFromAForbiddenOriginWaitsForItsRefusal(t *testing.T) {
 		require.Equal(t, http.StatusForbidden, response.StatusCode)
 	}
 	require.GreaterOrEqual(t, time.Since(startedAt), 2*refusalDelay)
+}
+
+func TestNodeThatCannotCheckTokensClosesWithARetryableCode(t *testing.T) {
+	f := startFixture(t, gateway.Config{
+		Verifier: authtest.NewIssuer(t).Verifier,
+		CheckHealth: func() *wire.Error {
+			return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the clock is unconfirmed")
+		},
+	})
+	f.dialClient().expectClose(websocket.StatusTryAgainLater, "unavailable")
 }
