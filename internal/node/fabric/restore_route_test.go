@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -37,4 +38,32 @@ func TestDocumentWithALargePartIsRestoredAtItsEntrySite(t *testing.T) {
 	c := newCluster(t)
 	require.Nil(t, c.executeCall(newLargeRestoreCall(getSiteName(1))).Response.Error)
 	require.Equal(t, getSiteName(1), c.submitRead(5, 0).Page.Owner)
+}
+
+// journal/bug-restore-fails-at-stopped-site.md
+func TestDocumentIsRestoredElsewhereIfItsEntrySiteHasStopped(t *testing.T) {
+	for _, sizeBytes := range []int{1, 1 << 20} {
+		for _, outageDuration := range []time.Duration{0, 10 * time.Second} {
+			t.Run(fmt.Sprint(sizeBytes, outageDuration), func(t *testing.T) { checkRestoreAtStoppedSite(t, sizeBytes, outageDuration) })
+		}
+	}
+}
+
+func checkRestoreAtStoppedSite(t *testing.T, sizeBytes int, outageDuration time.Duration) {
+	c := newCluster(t)
+	for _, node := range c.getSiteNodes(1) {
+		node.Crash()
+	}
+	c.RunFor(outageDuration)
+	call := newLargeRestoreCall(getSiteName(1))
+	call.Operation = &wire.MaintenanceCall_Request{Request: newRestoreRequest(1, strings.Repeat("x", sizeBytes))}
+	// The command repeats a call for 15 s.
+	deadline := c.Now() + 15*time.Second
+	failure := c.executeCall(call).Response.Error
+	for failure.IsRetryable() && c.Now() < deadline {
+		c.RunFor(250 * time.Millisecond)
+		failure = c.executeCall(call).Response.Error
+	}
+	require.Nil(t, failure)
+	require.EqualValues(t, 1, c.submitRead(5, 0).Page.Seq)
 }

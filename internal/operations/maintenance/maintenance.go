@@ -157,25 +157,23 @@ func (e *Executor) listSites(done func(*wire.MaintenanceResult)) {
 }
 
 // submitAtSite has another site route the request, so that a document that it creates is owned there.
+// If that site does not answer, this node routes the request, which is safe to repeat.
 func (e *Executor) submitAtSite(call *wire.MaintenanceCall, done func(*wire.Response)) {
-	fail := func(cause any) {
-		done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "site %q did not answer: %v", call.EntrySite, cause))
-	}
 	e.Overlay.ResolveSite(call.EntrySite, func(site *overlay.Site, err error) {
 		if err != nil {
-			fail(err)
+			e.submitAtOwner(call, done)
 			return
 		}
 		peer := e.Overlay.RangePeer(site, location.Position(call.Key))
 		if peer == nil {
-			fail(link.ErrSuspected)
+			e.submitAtOwner(call, done)
 			return
 		}
 		request := &wire.Request{FromGateway: true, Operation: call.GetRequest().Operation}
 		message := wire.NewRequestMessage(call.Key, request)
 		peer.Call(message, 2*routing.GetTimeout(request.SizeVT()), func(reply *wire.Message, err error) {
 			if err != nil {
-				fail(err)
+				e.submitAtOwner(call, done)
 			} else {
 				done(reply.GetResponse())
 			}
