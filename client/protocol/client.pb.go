@@ -2517,7 +2517,10 @@ func (x *Read) GetHistoryId() uint64 {
 type Create struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Request.document_id is a prefix, which may be empty. Each such request creates a document with a new ID.
-	GeneratesId   *bool `protobuf:"varint,1,opt,name=generates_id,json=generatesId,proto3,oneof" json:"generates_id,omitempty"`
+	GeneratesId *bool `protobuf:"varint,1,opt,name=generates_id,json=generatesId,proto3,oneof" json:"generates_id,omitempty"`
+	// A random number that is equal in all attempts of one creation, so that each reports "created" if any has
+	// created the document. It has no effect with generates_id.
+	CreationId    *uint64 `protobuf:"varint,2,opt,name=creation_id,json=creationId,proto3,oneof" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2557,6 +2560,13 @@ func (x *Create) GetGeneratesId() bool {
 		return *x.GeneratesId
 	}
 	return false
+}
+
+func (x *Create) GetCreationId() uint64 {
+	if x != nil && x.CreationId != nil {
+		return *x.CreationId
+	}
+	return 0
 }
 
 // Locate returns the document's location, confirmed by its owner.
@@ -3470,10 +3480,13 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\tknown_seq\x18\x03 \x01(\x04R\bknownSeq\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x04 \x01(\x04R\thistoryIdB\b\n" +
-	"\x06_limit\"A\n" +
+	"\x06_limit\"w\n" +
 	"\x06Create\x12&\n" +
-	"\fgenerates_id\x18\x01 \x01(\bH\x00R\vgeneratesId\x88\x01\x01B\x0f\n" +
-	"\r_generates_id\"\b\n" +
+	"\fgenerates_id\x18\x01 \x01(\bH\x00R\vgeneratesId\x88\x01\x01\x12$\n" +
+	"\vcreation_id\x18\x02 \x01(\x04H\x01R\n" +
+	"creationId\x88\x01\x01B\x0f\n" +
+	"\r_generates_idB\x0e\n" +
+	"\f_creation_id\"\b\n" +
 	"\x06Locate\"X\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x122\n" +

@@ -1010,6 +1010,10 @@ func (m *Create) CloneVT() *Create {
 		tmpVal := *rhs
 		r.GeneratesId = &tmpVal
 	}
+	if rhs := m.CreationId; rhs != nil {
+		tmpVal := *rhs
+		r.CreationId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3548,6 +3552,11 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreationId != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CreationId))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.GeneratesId != nil {
 		i--
 		if *m.GeneratesId {
@@ -5184,6 +5193,9 @@ func (m *Create) SizeVT() (n int) {
 	_ = l
 	if m.GeneratesId != nil {
 		n += 2
+	}
+	if m.CreationId != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CreationId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10659,6 +10671,26 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.GeneratesId = &b
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationId", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CreationId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

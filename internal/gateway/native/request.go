@@ -96,7 +96,7 @@ func convertRequest(request *protocol.Request) (_ *wire.Request, _ auth.Permissi
 		read := &wire.Read{After: operation.Read.After, Limit: operation.Read.Limit}
 		return &wire.Request{HistoryId: operation.Read.HistoryId, Operation: &wire.Request_Read{Read: read}}, auth.Read, nil
 	case *protocol.Request_Create:
-		return &wire.Request{Operation: &wire.Request_Create{Create: &wire.Create{}}}, auth.Write, nil
+		return &wire.Request{RequestId: operation.Create.GetCreationId(), Operation: &wire.Request_Create{Create: &wire.Create{}}}, auth.Write, nil
 	case *protocol.Request_Locate:
 		return wire.NewLocateRequest(), auth.Read, nil
 	case *protocol.Request_Move:

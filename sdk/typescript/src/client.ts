@@ -154,9 +154,19 @@ export class Client extends Emitter<ClientEvents> {
     return result;
   }
 
-  /** Creates the document if it does not exist, and reports whether this request created it. */
+  /** Creates the document if it does not exist, and reports whether this call created it. */
   async create(documentId: string, options: RequestOptions = {}): Promise<boolean> {
-    return (await this.runOperation(documentId, { create: {} }, options)).created;
+    const creationId = generateCreationId();
+    const response = await this.runRequest(documentId, options, (connection, { token }, signal) => {
+      const sendCreate = (create: protocol.Request["create"]): Promise<protocol.Response> =>
+        sendRequest(connection, { documentId, token, create }, signal);
+      return sendCreate({ creationId }).catch((error: unknown) => {
+        // Nodes of earlier releases refuse creationId.
+        if (hasErrorCode(error, "invalid_request")) return sendCreate({});
+        throw error;
+      });
+    });
+    return response.created;
   }
 
   /**
@@ -342,6 +352,11 @@ export class Client extends Emitter<ClientEvents> {
     const isTransferring = () => connector.connection?.isTransferring ?? false;
     return retryRequest(options, attempt, isTransferring, connector.closeSignal);
   }
+}
+
+/** Returns a random safe integer. */
+function generateCreationId(): number {
+  return Number(crypto.getRandomValues(new BigUint64Array(1))[0]! >> 11n);
 }
 
 type SendAttempt<T> = (

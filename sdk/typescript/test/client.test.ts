@@ -122,6 +122,31 @@ test("a request does not wait for the retry hint of a node that the client has l
   expect(await client.create("document")).toBe(true);
 });
 
+test("create reports a document that its earlier attempt created", async () => {
+  const node = await MockNode.start("london");
+  const error = new BivaneError("unavailable", "", { retryable: true });
+  const creationIds: (number | undefined)[] = [];
+  node.answerMessage = ({ request }) => {
+    const creationId = request?.create?.creationId;
+    if (creationIds.push(creationId) === 1) return [{ response: { ...EMPTY_RESPONSE, error } }];
+    const created = creationId !== undefined && creationId === creationIds[0];
+    return [{ response: { ...EMPTY_RESPONSE, created } }];
+  };
+  const client = createClient({ sites: [node.describeSite()] });
+  expect(await client.create("document")).toBe(true);
+  expect(await client.create("document")).toBe(false);
+});
+
+test("create works at a node that refuses creationId", async () => {
+  const node = await MockNode.start("london");
+  const error = new BivaneError("invalid_request", "this node does not know field 2 of Create");
+  node.answerMessage = ({ request }) => {
+    const outcome = request?.create?.creationId ? { error } : { created: true };
+    return [{ response: { ...EMPTY_RESPONSE, ...outcome } }];
+  };
+  expect(await createClient({ sites: [node.describeSite()] }).create("document")).toBe(true);
+});
+
 test("creates a document with a generated ID", async () => {
   const node = await MockNode.start("london");
   node.answerMessage = ({ request }) => {

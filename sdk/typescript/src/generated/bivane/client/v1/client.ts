@@ -492,7 +492,14 @@ export interface Read {
 /** Create creates the document if it does not exist. */
 export interface Create {
   /** Request.document_id is a prefix, which may be empty. Each such request creates a document with a new ID. */
-  generatesId?: boolean | undefined;
+  generatesId?:
+    | boolean
+    | undefined;
+  /**
+   * A random number that is equal in all attempts of one creation, so that each reports "created" if any has
+   * created the document. It has no effect with generates_id.
+   */
+  creationId?: number | undefined;
 }
 
 /** Locate returns the document's location, confirmed by its owner. */
@@ -3103,13 +3110,16 @@ export const Read: MessageFns<Read> = {
 };
 
 function createBaseCreate(): Create {
-  return { generatesId: undefined };
+  return { generatesId: undefined, creationId: undefined };
 }
 
 export const Create: MessageFns<Create> = {
   encode(message: Create, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     if (message.generatesId !== undefined) {
       writer.uint32(8).bool(message.generatesId);
+    }
+    if (message.creationId !== undefined) {
+      writer.uint32(16).uint64(message.creationId);
     }
     return writer;
   },
@@ -3133,6 +3143,14 @@ export const Create: MessageFns<Create> = {
             }
 
             message.generatesId = reader.bool();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.creationId = longToNumber(reader.uint64());
             continue;
           }
         }
