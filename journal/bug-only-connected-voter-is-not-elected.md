@@ -15,6 +15,9 @@ A voter that can win starts its own campaign when it gets such a pre-vote, inste
 Only letting the last owner yield passed the first test, but left 3 of 20 documents unavailable on real processes. With the whole fix, all 20 were written within 0.2 s.
 
 **Cost.** One field in wire format 3. A candidate whose suspicion was wrong can get a rival, and so a second round of votes.
-Raft still elects no voter whose log is behind that of a voter which it needs, as a crash of the owner during an append can leave it.
 
 **Tests.** `TestOnlyVoterThatReachesAQuorumIsElected` and `TestOnlyVoterThatReachesAQuorumIsElectedWhileOthersCampaign`.
+
+**Still open.** Raft elects no voter whose log is behind that of a voter which it needs. `TestOnlyVoterThatReachesAQuorumIsElectedWithAShorterLog` is expected to fail: in the simulator, a connected voter
+that has missed one edit is not elected within 20 s, and one that has the edit is. No edit is lost, and the document serves when the link heals.
+No fix has been tried. One needs a follower to send entries to a candidate, which only an owner does now.
