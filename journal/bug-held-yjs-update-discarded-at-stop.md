@@ -23,13 +23,16 @@ one whose ack was lost is not stored twice. The file stays until every retry has
 | Send the update unchecked, as 6312968 did | It overtakes offline edits, which destroys stored content. It also survives the stop only if it has reached a peer's socket. |
 
 **Cost.** A cut-off node needs up to 6 s more to stop, and one more sync. Such an update is stored only after the next start, however late that is, like an offline edit. It is lost if that
-`data_dir` never starts again, or if the disk has no room for the file.
+`data_dir` never starts again.
 An append of the stopped process that commits during the replay leaves a second edit with the same elements, which Yjs ignores.
 
 **Tests.** `TestShutdownWaitsForAHeldChangeWhoseRoomWasReplaced`, those of `unstored_test.go` in `internal/gateway/yjsocket`, and `TestDamagedFileYieldsNoChangedYjsUpdate`.
 `TestStoppingNodeRetriesTheUpdateOfAClientThatHasLeft` runs the pause of 35 s on separate processes. It used to read the document once after the restart, and now polls for up to 25 s.
-`TestUpdateOfAClientThatHasLeftSurvivesAStopOnAFullDisk` is expected to fail. A write to the log can fail first there, which ends the node before it tries the file.
-In that test neither a peer nor the disk accepts a write, so only a process that does not exit could keep the update.
+
+**Full disk.** The file did not fit, or a failed write to the log ended the node before it tried the file. A start now writes `YJS_RESERVE`, of 1 MiB. If the last save gets `ENOSPC`, it overwrites
+the reserve in place and renames it. A node whose store fails on a full disk also closes its clients and saves their updates before it ends.
+That costs 1 MiB of disk, and delays such an end by up to 250 ms, or by 13 s if the save hangs. `TestUpdateOfAClientThatHasLeftSurvivesAStopOnAFullDisk` checks it on an emulated disk, which allows the overwrite.
+The updates are still lost if together they exceed the reserve, so `TestUpdateThatExceedsTheReserveSurvivesAStopOnAFullDisk` is expected to fail. A copy-on-write file system may refuse the overwrite too.
 
 **Unread updates.** A second model tester found that a stop closed the socket without reading the messages that waited behind 32 MiB of unacknowledged updates. Before it closes a connection whose reader is busy,
 a stop now lifts that limit and reads until the client has closed or been silent for 500 ms, for at most 2 s and within the memory budget. Such a client is sent to another node that much later.

@@ -64,6 +64,8 @@ type node struct {
 	peerListener              net.Listener
 	clientServer, adminServer *httpServer
 	isStopping                atomic.Bool
+	// hasResumedYjsUpdates is set once gateway exists and knows the updates that the last process has saved.
+	hasResumedYjsUpdates atomic.Bool
 	// yjsUpdatesMutex orders the calls of saveYjsUpdates.
 	yjsUpdatesMutex sync.Mutex
 	// failures receives the errors after which the node cannot continue.
@@ -88,6 +90,9 @@ func Run(ctx context.Context, config *config.Config, loadPlatform PlatformLoader
 		return err
 	case err := <-n.failures:
 		logger.Error("the node stops serving", "error", err)
+		if errors.Is(err, storage.ErrDiskFull) && n.hasResumedYjsUpdates.Load() {
+			n.saveYjsUpdatesAfterFailure()
+		}
 		return err
 	}
 }
@@ -249,6 +254,7 @@ func (n *node) startGateway(context.Context) (err error) {
 	if err := n.resumeYjsUpdates(); err != nil {
 		return err
 	}
+	n.hasResumedYjsUpdates.Store(true)
 	n.clientServer.startServing(n.gateway, n.reportFailure)
 	return nil
 }

@@ -45,7 +45,7 @@ func (n *node) stopGracefully() {
 	n.haltFabric()
 	n.loop.Stop()
 	n.transport.Shutdown()
-	n.saveYjsUpdates()
+	n.saveYjsUpdates(true)
 	n.store.Drain()
 	n.logger.Info("node stopped")
 }

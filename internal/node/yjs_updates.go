@@ -17,6 +17,11 @@ import (
 const (
 	// yjsUpdatesFileName in data_dir holds the output of yjsocket.WriteRecords.
 	yjsUpdatesFileName = "YJS_UPDATES"
+	// yjsReserveFileName in data_dir holds yjsReserveBytes of disk space, for a process that ends on a full disk.
+	yjsReserveFileName = "YJS_RESERVE"
+	yjsReserveBytes    = 1 << 20
+	// failureDrainTimeout is how long client connections may take to close after the store has failed.
+	failureDrainTimeout = 250 * time.Millisecond
 	// yjsCollectionTimeout lets a connection's room finish decoding a large document.
 	yjsCollectionTimeout = 10 * time.Second
 	// minSpillFreeBytes of the disk are left to the log, whose failure would end the node.
@@ -25,6 +30,10 @@ const (
 
 func (n *node) getYjsUpdatesPath() string {
 	return n.platform.FS.PathJoin(n.config.DataDirectory, yjsUpdatesFileName)
+}
+
+func (n *node) getYjsReserve() storage.Reserve {
+	return storage.Reserve{FS: n.platform.FS, Path: n.platform.FS.PathJoin(n.config.DataDirectory, yjsReserveFileName), SizeBytes: yjsReserveBytes}
 }
 
 // createSpillFile returns a file in data_dir that has no name, so it ends with the process.
@@ -55,8 +64,11 @@ func (n *node) resumeYjsUpdates() error {
 		closeFile()
 		return fmt.Errorf("read %s (remove it to discard its y-websocket updates): %w", n.getYjsUpdatesPath(), err)
 	}
+	if err := n.getYjsReserve().Allocate(); err != nil {
+		n.logger.Warn("no disk space is reserved for unstored y-websocket updates", "error", err)
+	}
 	save := func() {
-		if n.saveYjsUpdates() == 0 {
+		if n.saveYjsUpdates(false) == 0 {
 			closeFile()
 		}
 	}
@@ -64,8 +76,24 @@ func (n *node) resumeYjsUpdates() error {
 	return nil
 }
 
+// saveYjsUpdatesAfterFailure returns within a timeout, because a call that reaches the failed store never does.
+func (n *node) saveYjsUpdatesAfterFailure() {
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		ctx, cancel := context.WithTimeout(context.Background(), failureDrainTimeout)
+		defer cancel()
+		_ = n.gateway.Shutdown(ctx) // The end of the process closes the remaining connections.
+		n.saveYjsUpdates(true)
+	}()
+	select {
+	case <-saved:
+	case <-time.After(yjsCollectionTimeout + haltTimeout):
+	}
+}
+
 // saveYjsUpdates replaces the file with the y-websocket updates that the next start must retry.
-func (n *node) saveYjsUpdates() (recordCount int) {
+func (n *node) saveYjsUpdates(canUseReserve bool) (recordCount int) {
 	ctx, cancel := context.WithTimeout(context.Background(), yjsCollectionTimeout)
 	defer cancel()
 	n.yjsUpdatesMutex.Lock()
@@ -76,7 +104,11 @@ func (n *node) saveYjsUpdates() (recordCount int) {
 		err = storage.RemoveFile(n.platform.FS, n.getYjsUpdatesPath())
 	} else {
 		n.logger.Warn("some y-websocket updates are not stored yet; they are saved for the next start", "connection_count", len(unstored))
-		err = storage.WriteFile(n.platform.FS, n.getYjsUpdatesPath(), func(file io.Writer) error { return yjsocket.WriteRecords(file, unstored) })
+		writeRecords := func(file io.Writer) error { return yjsocket.WriteRecords(file, unstored) }
+		err = storage.WriteFile(n.platform.FS, n.getYjsUpdatesPath(), writeRecords)
+		if canUseReserve && errors.Is(err, storage.ErrDiskFull) {
+			err = n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), writeRecords)
+		}
 	}
 	if err != nil {
 		n.logger.Error("the file of unstored y-websocket updates was not updated", "error", err)

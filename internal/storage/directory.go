@@ -140,6 +140,10 @@ func WriteFile(fs vfs.FS, path string, write func(io.Writer) error) error {
 	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
+	return renameTemporaryFile(fs, path)
+}
+
+func renameTemporaryFile(fs vfs.FS, path string) error {
 	if err := fs.Rename(path+temporarySuffix, path); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,15 +20,24 @@ import (
 )
 
 func TestUpdateOfAClientThatHasLeftSurvivesAStopOnAFullDisk(t *testing.T) {
-	const retryTimeout = 20 * time.Second
 	t.Parallel()
+	require.NoError(t, checkUpdateAfterStopOnFullDisk(t, "new"))
+}
+
+func TestUpdateThatExceedsTheReserveSurvivesAStopOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkUpdateAfterStopOnFullDisk(t, strings.Repeat("x", 1<<20)))
+}
+
+func checkUpdateAfterStopOnFullDisk(t *testing.T, text string) error {
+	const retryTimeout = 20 * time.Second
 	cluster := launchertest.Start(t, launcher.Config{})
 	owner, stopping := cluster.Nodes()[0], cluster.Nodes()[3]
 	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 0, "old")), nil)
 	endPartition := emulateFault(emulation.Fault{Isolate: true})(t, cluster, stopping)
 	socket, _, err := websocket.Dial(t.Context(), stopping.ClientURL+"/yjs/notes", nil)
 	require.NoError(t, err)
-	stateVector, update := yjs.StateVector{1: 3}.Encode(), yjstest.EncodeInsertion(1, 3, "new")
+	stateVector, update := yjs.StateVector{1: 3}.Encode(), yjstest.EncodeInsertion(1, 3, text)
 	for _, message := range [][]byte{
 		slices.Concat(yjs.EncodeMessageHeader(yjs.MessageSyncStep1, len(stateVector)), stateVector),
 		slices.Concat(yjs.EncodeMessageHeader(yjs.MessageUpdate, len(update)), update),
@@ -48,9 +58,8 @@ func TestUpdateOfAClientThatHasLeftSurvivesAStopOnAFullDisk(t *testing.T) {
 	for deadline := time.Now().Add(retryTimeout); page.Seq < 2 && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		retryRequest(t, http.MethodGet, owner.ClientURL+"/v1/docs/notes", "", &page)
 	}
-	var symptom error
 	if page.Seq < 2 {
-		symptom = errors.New("the stopping node has discarded the update")
+		return errors.New("the stopping node has discarded the update")
 	}
-	knownbug.ExpectFailure(t, symptom)
+	return nil
 }
