@@ -5,6 +5,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/placement/repair"
 )
@@ -24,6 +25,8 @@ type shardAuditor struct {
 	afterKey  string
 	result    *wire.SiteStatus
 	done      func(*wire.SiteStatus)
+	// pendingMoveCount is the number of documents whose members have yet to answer a lookup.
+	pendingMoveCount int
 }
 
 func (m *Manager) auditLocalShards(query *wire.AuditQuery, done func(*wire.SiteStatus)) {
@@ -58,8 +61,14 @@ func (a *shardAuditor) scheduleStep() {
 		a.manager.Env.Admission.Post(admission.Repair, a.auditNextRecords)
 		return
 	}
-	a.result.Unavailable = repair.SelectWorst(a.result.Unavailable)
-	a.done(a.result)
+	a.finishIfComplete()
+}
+
+func (a *shardAuditor) finishIfComplete() {
+	if len(a.remaining) == 0 && a.pendingMoveCount == 0 {
+		a.result.Unavailable = repair.SelectWorst(a.result.Unavailable)
+		a.done(a.result)
+	}
 }
 
 func (a *shardAuditor) auditNextRecords() {
@@ -68,7 +77,9 @@ func (a *shardAuditor) auditNextRecords() {
 	records, isHeld := a.manager.Directory.ScanLocalShard(shardKey, a.afterKey, auditStepSize)
 	for _, listed := range records {
 		a.afterKey = listed.Key
-		if !listed.Record.Configuration.Deleted {
+		if a.hasImpairedMoveTarget(listed.Record.Configuration) {
+			a.auditMovingDocument(audit, listed.Key, listed.Record)
+		} else {
 			a.auditDocument(audit, listed.Key, listed.Record.Configuration)
 		}
 	}
@@ -82,7 +93,40 @@ func (a *shardAuditor) auditNextRecords() {
 	a.scheduleStep()
 }
 
+// hasImpairedMoveTarget reports whether configuration starts a move to voters of which one is not present.
+func (a *shardAuditor) hasImpairedMoveTarget(configuration *wire.Configuration) bool {
+	return !configuration.Deleted && location.IsMoving(configuration) && slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool {
+		return !member.Leaving && a.getPresence(configuration.GroupId, member) != repair.ReplicaPresent
+	})
+}
+
+// auditMovingDocument audits the newest record that a present member of registered knows. The new voters may have
+// failed before they published the end of the move, which then only the old voters' forwarding pointers show.
+func (a *shardAuditor) auditMovingDocument(audit *wire.ShardAudit, key string, registered *wire.Record) {
+	newest, groupID := registered, registered.Configuration.GroupId
+	a.pendingMoveCount++
+	host.RunForEach(registered.Configuration.Members, func(member *wire.Member, finish func()) {
+		if a.getPresence(groupID, member) != repair.ReplicaPresent {
+			finish()
+			return
+		}
+		a.manager.Links.GetPeer(member.Node).Call(wire.NewLookupMessage(key, false), coVoterProbeTimeout, func(reply *wire.Message, _ error) {
+			if record := reply.GetLookupResult().GetRecord(); record.GetConfiguration().GetGroupId() == groupID {
+				newest = location.Newest(newest, record)
+			}
+			finish()
+		})
+	}, func() {
+		a.auditDocument(audit, key, newest.Configuration)
+		a.pendingMoveCount--
+		a.finishIfComplete()
+	})
+}
+
 func (a *shardAuditor) auditDocument(audit *wire.ShardAudit, key string, configuration *wire.Configuration) {
+	if configuration.Deleted {
+		return
+	}
 	audit.Documents++
 	if location.CountVoters(configuration) > a.manager.Repairer.GetVoterTarget() {
 		audit.OverReplicatedDocuments++

@@ -31,25 +31,37 @@ func (p *Placer) OfferOwnership(key string, owner *link.Peer) {
 	}
 }
 
-// CancelOtherMove abandons a slow move that delays an operator's move to siteName, unless that would be refused. It always calls done.
-func (p *Placer) CancelOtherMove(replica *replication.Replica, siteName string, isFenced func() bool, done func()) {
+// CancelOtherMove abandons a slow move that delays an operator's move to siteName, unless that would be refused. It always
+// calls done, with whether it has abandoned a move.
+func (p *Placer) CancelOtherMove(replica *replication.Replica, siteName string, isFenced func() bool, done func(hasCancelled bool)) {
 	canCancel := func() bool {
 		return p.migrator.CanReplaceMove(replica, admission.Move) && p.migrator.HasOtherTarget(replica, siteName) && !isFenced()
 	}
 	if !canCancel() {
-		done()
+		done(false)
 		return
 	}
 	p.overlay.ResolveSite(siteName, func(site *overlay.Site, err error) {
 		if err != nil || !site.CanHost() || !canCancel() {
-			done()
+			done(false)
 			return
 		}
 		if t := p.trackers[replica]; t != nil && siteName == p.env.Self.Site {
 			// No move records the hold in the history, and the editors would restart the abandoned one.
 			t.heldUntil = p.env.Clock.Now() + operatorHold
 		}
-		p.migrator.ReplaceMove(replica, admission.Move, done)
+		cancelMove := func(isAdmitted bool) {
+			if isAdmitted && canCancel() {
+				p.migrator.ReplaceMove(replica, admission.Move, func() { done(true) })
+			} else {
+				done(false)
+			}
+		}
+		if siteName == p.env.Self.Site {
+			cancelMove(true)
+		} else {
+			p.migrator.ProbeReplacement(replica, p.buildOperatorPlan(replica, site), cancelMove)
+		}
 	})
 }
 
@@ -64,13 +76,17 @@ func (p *Placer) MoveToSite(replica *replication.Replica, siteName string, isFen
 		case !site.CanHost():
 			done(fmt.Errorf("every node of site %q is down, draining or full", siteName))
 		default:
-			t := p.trackers[replica]
-			if t == nil {
-				t = &tracker{placer: p, replica: replica}
-			}
-			p.migrator.Move(replica, t.buildPlan(site, wire.MoveReason_MOVE_REASON_OPERATOR), done)
+			p.migrator.Move(replica, p.buildOperatorPlan(replica, site), done)
 		}
 	})
+}
+
+func (p *Placer) buildOperatorPlan(replica *replication.Replica, target *overlay.Site) migration.Plan {
+	t := p.trackers[replica]
+	if t == nil {
+		t = &tracker{placer: p, replica: replica}
+	}
+	return t.buildPlan(target, wire.MoveReason_MOVE_REASON_OPERATOR)
 }
 
 func (t *tracker) buildPlan(target *overlay.Site, reason wire.MoveReason) migration.Plan {

@@ -21,8 +21,22 @@ func (e *Engine) Prepare(group *wire.KeyedRecord) error {
 	if e.isKeyOccupied(group.Key, group.Record) {
 		return fmt.Errorf("node %q knows a started group for the key", e.env.Self.Name)
 	}
-	e.env.Disk.Set(makeDormantKey(group.Key, group.Record.Configuration.GroupId), disk.Encode(group))
+	dormantKey := makeDormantKey(group.Key, group.Record.Configuration.GroupId)
+	e.isDormant[string(dormantKey)] = true
+	e.env.Disk.Set(dormantKey, disk.Encode(group))
 	return nil
+}
+
+// CountDormant returns the number of dormant replicas.
+func (e *Engine) CountDormant() int { return len(e.isDormant) }
+
+func (e *Engine) loadDormantKeys() {
+	e.isDormant = map[string]bool{}
+	start, end := disk.TableDormant.Bounds()
+	e.env.Disk.Scan(start, end, func(key, _ []byte) bool {
+		e.isDormant[string(key)] = true
+		return true
+	})
 }
 
 // ListDormant returns up to limit dormant replicas.
@@ -38,7 +52,9 @@ func (e *Engine) ListDormant(limit int) []*wire.KeyedRecord {
 
 // DeleteDormant deletes a dormant replica of a group that the arbiter has ruled out.
 func (e *Engine) DeleteDormant(key string, groupID uint64) {
-	e.env.Disk.Delete(makeDormantKey(key, groupID))
+	dormantKey := makeDormantKey(key, groupID)
+	delete(e.isDormant, string(dormantKey))
+	e.env.Disk.Delete(dormantKey)
 }
 
 // LoadGroup returns the replica of key in the chosen group groupID, which it starts if it is

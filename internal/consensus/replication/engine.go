@@ -95,6 +95,8 @@ type Engine struct {
 	loaded []*Replica
 	states stateCache
 	tails  *tailCache
+	// isDormant holds the keys of disk.TableDormant.
+	isDormant map[string]bool
 	// flushQueue holds the replicas with work for the end of the turn.
 	flushQueue []*Replica
 	// outbox serves the steps of all replicas, so it stays in the processor's cache.
@@ -136,6 +138,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Eng
 	engine.unregistered = loadUnregisteredReplicas(engine)
 	engine.applyStoredDamage()
 	engine.discardIncompleteTransfers()
+	engine.loadDormantKeys()
 	engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {
 		engine.countReplica(state, 1)
 		if engine.states.Len() < bootStateCacheSize {

@@ -183,8 +183,9 @@ func (f *Fabric) isFull() bool {
 	return f.isDiskLow || f.hasMaxReplicas() || f.migrator.HasDiskShortage()
 }
 
+// hasMaxReplicas includes the dormant replicas, because a node cannot refuse to start one whose group is chosen.
 func (f *Fabric) hasMaxReplicas() bool {
-	return f.engine.Statistics().StoredReplicas >= f.config.MaxReplicas
+	return f.engine.Statistics().StoredReplicas+f.engine.CountDormant() >= f.config.MaxReplicas
 }
 
 // Spiller returns the rule by which the node leaves new work to other sites.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -98,4 +99,26 @@ func TestHomeShardsSettleBesideANodeWithMaxReplicas(t *testing.T) {
 		symptom = errors.New("the idle node still gains or loses home shards after 12 minutes")
 	}
 	require.NoError(t, symptom)
+}
+
+func TestConcurrentCreationsStayWithinMaxReplicas(t *testing.T) {
+	const spareCount = 5
+	c := newCluster(t)
+	node := c.Nodes()[0]
+	c.maxReplicas = getFabric(node).Engine().Statistics().StoredReplicas + spareCount
+	node.Crash()
+	node.Start()
+	c.RunFor(15 * time.Second)
+	createdCount := 0
+	node.Do(func() {
+		for index := range 20 * spareCount {
+			getFabric(node).Service().Submit(fmt.Sprint(index), newAppendRequest(newAppend(1, "a")), func(response *wire.Response) {
+				require.Nil(t, response.Error)
+				createdCount++
+			})
+		}
+	})
+	c.RunFor(30 * time.Second)
+	require.Equal(t, 20*spareCount, createdCount)
+	require.Equal(t, c.maxReplicas, getFabric(node).Engine().Statistics().StoredReplicas)
 }

@@ -106,3 +106,17 @@ func TestRepeatedFencedOrInvalidMovePreemptsNoMove(t *testing.T) {
 	require.True(t, c.RunUntil(3*time.Minute, c.hasMoved))
 	require.Zero(t, getFabric(owner).Statistics().Migration.FailedMoves)
 }
+
+func TestMoveThatItsTargetRefusesPreemptsNoMove(t *testing.T) {
+	const refusingSiteIndex = 3
+	c, _ := startTransferCluster(t, 64<<10, 3, 1<<20)
+	c.submitRequest(0, newFencedMove(targetSiteIndex, 0, false))
+	c.Block(func(from, to *world.Node) bool {
+		a, b := c.GetSiteIndex(from), c.GetSiteIndex(to)
+		return min(a, b) != 0 && (a == refusingSiteIndex) != (b == refusingSiteIndex)
+	})
+	c.RunFor(15 * time.Second)
+	require.False(t, c.hasMoved())
+	require.NotNil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(refusingSiteIndex)}}}).Error)
+	require.True(t, c.RunUntil(3*time.Minute, c.hasMoved))
+}

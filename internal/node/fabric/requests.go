@@ -64,10 +64,10 @@ func (w wiring) serveDocument(
 		switch move := request.GetMove(); {
 		case move != nil && move.Site != w.env.Self.Site:
 			// A redirect during another move would make the router resend every pending request of the document.
-			w.awaitOrReplaceMove(replica, split, request, func() { w.moveDocument(replica, split, request, reply) })
+			w.awaitOrReplaceMove(replica, split, request, func(hasCancelled bool) { w.moveDocument(replica, split, request, hasCancelled, reply) })
 		case move != nil && w.migrator.HasOtherTarget(replica, move.Site):
 			// The move in progress would undo a success (I11).
-			w.awaitOrReplaceMove(replica, split, request, func() { reply(replication.NewRedirect()) })
+			w.awaitOrReplaceMove(replica, split, request, func(bool) { reply(replication.NewRedirect()) })
 		default:
 			found := &wire.Location{
 				Reason: w.placer.DescribeReason(replica), SizeBytes: split.ContentBytes(),
@@ -117,16 +117,21 @@ func (w wiring) locateGroup(replica *replication.Replica, found *wire.Location, 
 }
 
 // awaitOrReplaceMove waits for a move in progress, and abandons a slow one to another site than that of request.
-func (w wiring) awaitOrReplaceMove(replica *replication.Replica, split *document.Split, request *wire.Request, done func()) {
+func (w wiring) awaitOrReplaceMove(replica *replication.Replica, split *document.Split, request *wire.Request, done func(hasCancelled bool)) {
 	w.migrator.AwaitMoveEnd(replica, func() {
 		w.placer.CancelOtherMove(replica, request.GetMove().Site, func() bool { return split.IsFencedSince(request) }, done)
 	})
 }
 
 // moveDocument redirects after a move, so that the new owner answers the repeated request.
-func (w wiring) moveDocument(replica *replication.Replica, split *document.Split, request *wire.Request, reply func(*wire.Response)) {
+func (w wiring) moveDocument(replica *replication.Replica, split *document.Split, request *wire.Request, hasCancelled bool, reply func(*wire.Response)) {
 	site := request.GetMove().Site
 	w.placer.MoveToSite(replica, site, func() bool { return split.IsFencedSince(request) }, func(err error) {
+		if err != nil && hasCancelled {
+			// A refusal, even after a redirect, would say that the request has changed nothing.
+			reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the move to site %q interrupted another, and then failed: %v", site, err))
+			return
+		}
 		if err == nil || errors.Is(err, migration.ErrBusy) || errors.Is(err, migration.ErrAbandoned) || errors.Is(err, link.ErrReset) {
 			reply(replication.NewRedirect())
 			return
