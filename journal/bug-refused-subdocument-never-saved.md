@@ -6,9 +6,9 @@
 
 **Cause.** A session that ended before its store was read counted as unsaved. An unloaded instance stayed until it was saved, which an ended session never is.
 
-**Fix.** Only changes count. An unloaded instance that has failed is dropped once [a later one has its content](bug-reloaded-subdocument-lacks-edits.md), or if its document is deleted and it has no later instance.
+**Fix.** Only changes count. An unloaded instance that has failed is dropped once [a later one has saved its changes](bug-reloaded-subdocument-lacks-edits.md), or if its document is deleted and it has no later instance.
 Otherwise it stays an error, because its changes are not saved.
 
 **Cost.** None is known.
 
-**Test.** The last four tests in `sdk/typescript/test/yjs-nested-changes.test.ts`.
+**Test.** The tests of refused and deleted subdocuments in `sdk/typescript/test/yjs-nested-changes.test.ts`.

@@ -7,9 +7,13 @@ that then created its missing body overwrote the draft in 8. Offline, it showed 
 
 **Cause.** The unloaded instance keeps its session and its queue in the store until it is saved. The new instance could therefore get those edits from neither.
 
-**Fix.** The new instance applies the content of each earlier one that has unsaved changes, as it would a cache. Waiting for that one instead would never end offline, or after a refusal.
-It then takes only that one's user's tokens. An instance with an ID conflict is not copied.
+**Fix.** The new instance takes the unsaved updates of each earlier one as it takes a stored queue, and then accepts only their author's tokens.
+The earlier one keeps sending, also after `connect`. Waiting for it instead would never end offline, or after a refusal.
+
+The first version copied the whole earlier `Y.Doc`. A second model tester showed that the next keystroke then stored all of it, which lost that keystroke at a quota or an unload.
+It also copied objects that the application had modified, kept every viewed instance, and showed a refused draft to the next user.
+That tester found three more ways to lose such edits: a move in one transaction, a move of the same instance, and `disconnect` without a store. All are fixed.
 
 **Cost.** Both instances may send the unsaved changes, so the log can have them twice until a compaction. The content is the same.
 
-**Test.** "a subdocument that is loaded again" in `sdk/typescript/test/yjs-synced.test.ts`.
+**Test.** "a subdocument that is loaded again" in `sdk/typescript/test/yjs-synced.test.ts`, and the last three tests of `yjs-nested-changes.test.ts`.

@@ -26,8 +26,9 @@ async function readChildText() {
 async function openParent(
   getChildToken: () => string | Promise<string>,
   store?: ClientOptions["store"],
+  rootToken = "",
 ) {
-  const getToken = (id: string) => (id === getDocumentId() ? "" : getChildToken());
+  const getToken = (id: string) => (id === getDocumentId() ? rootToken : getChildToken());
   const client = createClient({ sites: selectSite(getCluster()), getToken, store });
   const doc = new Y.Doc();
   onTestFinished(() => doc.destroy());
@@ -156,4 +157,74 @@ test("the error of a deleted subdocument ends when it is removed", async () => {
   doc.getMap("children").delete("child");
   await provider.waitSaved();
   expect(provider.state.error).toBeUndefined();
+});
+
+test.each(["a move in one transaction", "a move of the instance", "an unload and a reconnect"])(
+  "a subdocument keeps its unsaved changes through %s",
+  async (operation) => {
+    const { client, doc, provider } = openEditor();
+    await provider.waitSynced();
+    client.setSites([]);
+    const child = addChild(doc);
+    child.getText().insert(0, "draft");
+    if (operation === "a move in one transaction") {
+      addChild(doc);
+    } else if (operation === "a move of the instance") {
+      doc.getMap("children").delete("child");
+      doc.getMap("children").set("child", child);
+    } else {
+      child.destroy();
+      provider.disconnect();
+      provider.connect();
+      getChild(doc).load();
+    }
+    await expect.poll(() => getChild(doc).getText().toJSON()).toBe("draft");
+    client.setSites(selectSite(getCluster()));
+    await provider.waitSaved();
+    getChild(doc).getText().insert(5, " continued");
+    await provider.waitSaved();
+    expect(await readChildText()).toBe("draft continued");
+  },
+);
+
+test("reloading a subdocument offline neither stores its saved content nor keeps its sessions", async () => {
+  const store = new FixedStore(getDocumentId(), []);
+  let storedBytes = 0;
+  const queue = store.createQueue();
+  queue.addEdits = async (edits) => edits.forEach(({ data }) => (storedBytes += data.length));
+  store.createQueue = () => queue;
+  const { client, doc, provider } = await openParent(() => "", store);
+  addChild(doc).getText("saved").insert(0, "a".repeat(100_000));
+  await provider.waitSaved();
+  client.setSites([]);
+  storedBytes = 0;
+  getChild(doc).getText().insert(0, "x");
+  for (let reloadCount = 0; reloadCount < 5; reloadCount++) {
+    getChild(doc).destroy();
+    getChild(doc).load();
+    await new Promise(setImmediate);
+  }
+  getChild(doc).getText("other").insert(0, "y");
+  // The first instance has "x", and the last has both edits.
+  expect(provider.state.pendingCount).toBe(3);
+  client.setSites(selectSite(getCluster()));
+  await provider.waitSaved();
+  expect(storedBytes).toBeLessThan(1000);
+  expect(await readChildText()).toBe("x");
+});
+
+test("the next user does not see the changes of a subdocument that never had a token", async () => {
+  const signUserToken = (sub: string) => signToken({ sub, prefix: "", permissions: ["admin"] });
+  let nextToken = "";
+  const rootToken = await signUserToken("first");
+  const { doc, provider } = await openParent(() => nextToken || denyAccess(), undefined, rootToken);
+  addChild(doc).getText().insert(0, "draft");
+  await expect(provider.waitSaved()).rejects.toMatchObject({ code: "permission_denied" });
+  getChild(doc).destroy();
+  nextToken = await signUserToken("second");
+  const codes: string[] = [];
+  provider.on("warning", ({ code }) => codes.push(code));
+  getChild(doc).load();
+  await expect.poll(() => codes).toContain("permission_denied");
+  expect(getChild(doc).getText().toJSON()).toBe("");
 });

@@ -164,21 +164,18 @@ export class DocumentSync {
     return this.session.state.isSynced && !this.session.persistence?.isBlocking;
   }
 
-  /** Applies the content of `previousDoc` as a cache would, and reports success. No transaction may be running. */
-  inheritContent(previousDoc: Y.Doc): boolean {
-    let update: Update | undefined;
-    try {
-      update = parseUpdate(Y.encodeStateAsUpdate(previousDoc));
-    } catch {
-      // The DocumentSync of previousDoc reports the content that Yjs cannot encode.
-    }
-    if (!update) return false;
-    this.runRemoteTransaction(() => {
-      this.applyUpdate(update);
-      this.detector.recordKnownValues(update.changes.insertions);
-      this.isReleaseDue = true;
-    });
-    return true;
+  /** See ChangeTracker.hasOwnChanges. */
+  get hasOwnChanges(): boolean {
+    return this.tracker.hasOwnChanges || !!this.detector.conflict || this.hasUnreportedChanges;
+  }
+
+  /** Takes the unsaved updates of `previous` as it takes a stored queue, and resolves when they are saved. */
+  async inheritUpdates({ tracker, session, doc }: DocumentSync): Promise<void> {
+    const updates = tracker.listOwnUpdates().flatMap(({ data }) => parseUpdate(data) ?? []);
+    if (updates.length === 0) return;
+    const metadata = { historyId: session.historyId || undefined, yjsClientId: doc.clientID };
+    this.scheduleRelease();
+    await this.restored.addQueue(session.clientId, updates, metadata);
   }
 
   destroy(): void {
@@ -375,7 +372,7 @@ export class DocumentSync {
 
   /** Applies the received and restored updates that are due, in one transaction. */
   private applyUpdates(): void {
-    const { context, tracker, detector, restored } = this;
+    const { doc, context, tracker, detector, restored } = this;
     const { isSynced, error } = this.session.state;
     // Restored updates must not overtake pages that wait for the store.
     if (isSynced && !this.hasAllUpdates) return;
@@ -399,13 +396,9 @@ export class DocumentSync {
       restored.releaseUpdates(isSynced, this.applyUpdate);
       for (const { changes } of updates) detector.recordKnownValues(changes.insertions);
     };
-    this.runRemoteTransaction(applyAll);
+    // The application's observers run at the end of the transaction, and may throw.
+    callIsolated(() => Y.transact(doc, applyAll, context.origin, false));
     if (detector.conflict && !hadConflict) context.reportWarning(detector.conflict);
-  }
-
-  /** The application's observers run at the end of the transaction, and may throw. */
-  private runRemoteTransaction(applyChanges: () => void): void {
-    callIsolated(() => Y.transact(this.doc, applyChanges, this.context.origin, false));
   }
 
   private readonly applyUpdate = ({ data }: Update): void => {

@@ -1,10 +1,15 @@
 import type * as Y from "yjs";
 import { Backoff } from "../backoff.ts";
 import { BivaneError, hasErrorCode } from "../errors.ts";
+import type { Session } from "../session.ts";
 import type { SessionState } from "../state.ts";
 import { DocumentSync, type SyncContext } from "./document-sync.ts";
 
 const IDLE_STATE: SessionState = { isSynced: true, isSaved: true, pendingCount: 0 };
+
+interface SubdocumentContext extends SyncContext {
+  rootSession: Session;
+}
 
 /** Synchronises the subdocuments of a Y.Doc, at any depth, once they are loaded or changed. */
 export class Subdocuments {
@@ -15,12 +20,21 @@ export class Subdocuments {
   private readonly unloadedChildren = new Set<Subdocument>();
 
   constructor(
-    private readonly context: SyncContext,
+    private readonly context: SubdocumentContext,
     private readonly rootDocumentId: string,
     private readonly root: Y.Doc,
     private readonly handleChange: () => void,
   ) {
     this.watchDocument(root);
+  }
+
+  /** Sends the changes of the unloaded subdocuments that the closed `previous` has left unsaved. */
+  resumeUnloaded(previous: Subdocuments): void {
+    for (const { doc, failure } of previous.unloadedChildren) {
+      if (failure || this.children.has(doc)) continue;
+      this.addChild(doc, true);
+      this.children.get(doc)!.handleUnload();
+    }
   }
 
   /** Returns the state of the root document and all subdocuments together. */
@@ -52,13 +66,18 @@ export class Subdocuments {
     loaded,
     removed,
   }: Record<"added" | "loaded" | "removed", Set<Y.Doc>>) => {
+    // A new instance may be loaded before the old one's event "destroy".
+    for (const doc of removed) {
+      const child = this.children.get(doc);
+      if (child) this.unloadedChildren.add(child);
+    }
     for (const doc of new Set([...added, ...loaded])) this.addChild(doc, loaded.has(doc));
-    // Another listener may load the new instance before the old one's event "destroy".
-    for (const doc of removed) if (!doc._item) this.children.get(doc)?.handleUnload();
     this.handleChange();
   };
 
   private addChild(doc: Y.Doc, isLoaded: boolean): void {
+    // Yjs accepts a destroyed instance again, which has lost its listeners.
+    if (this.children.get(doc)?.isUnloaded) this.removeChild(this.children.get(doc)!);
     if (!this.children.has(doc)) {
       const documentId = `${this.rootDocumentId}/${doc.guid}`;
       const child: Subdocument = new Subdocument(
@@ -85,7 +104,7 @@ export class Subdocuments {
     for (const child of this.unloadedChildren) if (child.doc.guid === guid) this.updateChild(child);
   }
 
-  /** Reports whether the unloaded `child` has failed, and its changes are another instance's or have no subdocument. */
+  /** Reports whether the unloaded `child` has failed, and its changes are saved or have no subdocument. */
   private isObsolete({ doc, failure, isInherited }: Subdocument): boolean {
     if (!hasErrorCode(failure, "deleted")) return !!failure && isInherited;
     return [...this.children.values()].every(
@@ -94,16 +113,26 @@ export class Subdocuments {
   }
 
   private updateChild(child: Subdocument): void {
-    const { isSynced, isSaved } = child.state;
+    if (this.children.get(child.doc) !== child) return;
     // The last changes of a subdocument that was unloaded or removed are still sent.
-    const isFinished =
-      child.isUnloaded && (isSaved || this.context.readOnly || this.isObsolete(child));
+    if (
+      child.isUnloaded &&
+      (!child.hasOwnChanges || this.context.readOnly || this.isObsolete(child))
+    )
+      return this.removeChild(child);
+    const { isSynced, isSaved } = child.state;
     const isIdle = isSynced && isSaved && child.doc._transactionCleanups.length === 0;
-    if (isFinished || isIdle) this.busyChildren.delete(child);
+    if (isIdle) this.busyChildren.delete(child);
     else this.busyChildren.add(child);
-    if (child.isUnloaded && !isFinished) this.unloadedChildren.add(child);
+    if (child.isUnloaded) this.unloadedChildren.add(child);
     else this.unloadedChildren.delete(child);
-    if (isFinished && this.children.delete(child.doc)) child.destroy();
+  }
+
+  private removeChild(child: Subdocument): void {
+    this.children.delete(child.doc);
+    this.busyChildren.delete(child);
+    this.unloadedChildren.delete(child);
+    child.destroy();
   }
 }
 
@@ -115,7 +144,7 @@ function isLoadingSubdocuments(doc: Y.Doc): boolean {
 /** One subdocument. Its failure is an error only while it has changes that are not stored. */
 class Subdocument {
   isUnloaded = false;
-  /** A later instance has this one's content. */
+  /** A later instance has saved this one's changes. */
   isInherited = false;
   /** Why `sync` could not be created, or has ended. */
   failure?: BivaneError;
@@ -124,7 +153,7 @@ class Subdocument {
   private retryTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
-    private readonly context: SyncContext,
+    private readonly context: SubdocumentContext,
     private readonly documentId: string,
     readonly doc: Y.Doc,
     private readonly unloadedInstances: ReadonlySet<Subdocument>,
@@ -146,6 +175,10 @@ class Subdocument {
     return { ...state, isSynced: true, isSaved, error: isError ? failure : undefined };
   }
 
+  get hasOwnChanges(): boolean {
+    return this.sync?.hasOwnChanges ?? !this.state.isSaved;
+  }
+
   readonly startSync = (): void => {
     if (!this.sync && !this.failure) this.createSync();
   };
@@ -165,27 +198,41 @@ class Subdocument {
   };
 
   /** Neither a page nor the store delivers the unsaved changes of an earlier instance. */
-  private inheritContent(predecessor: Subdocument): void {
-    if (this.isUnloaded || this.sync!.state.error) return;
-    if (!this.sync!.inheritContent(predecessor.doc)) return;
-    predecessor.isInherited = true;
-    predecessor.handleChange();
+  private inheritUpdates(sync: DocumentSync, predecessor: Subdocument): void {
+    const adoptUpdates = () => {
+      removeListener();
+      void sync.inheritUpdates(predecessor.sync!).then(() => {
+        predecessor.isInherited = true;
+        predecessor.handleChange();
+      });
+    };
+    // A failure may be due to a change of user, so a node first accepts this instance's token.
+    const removeListener = sync.session.on("open", adoptUpdates);
+    // A transaction of the predecessor may still be running.
+    if (!predecessor.failure) queueMicrotask(adoptUpdates);
   }
 
   private createSync(): void {
     this.sync?.destroy();
     const predecessors = [...this.unloadedInstances].filter(
       (other) =>
+        other !== this &&
         other.documentId === this.documentId &&
+        other.sync &&
+        !hasErrorCode(other.failure, "invalid_yjs_document") &&
         !hasErrorCode(other.state.refusal, "yjs_id_conflict"),
     );
     // Their changes must not be sent with another user's token.
-    const subject = predecessors.map(({ sync }) => sync?.session.subject).find(Boolean);
+    const subject = predecessors
+      .map(
+        ({ sync, failure }) =>
+          sync!.session.subject ?? (failure && this.context.rootSession.subject),
+      )
+      .find(Boolean);
     const context = { ...this.context, subject };
     try {
       this.sync = new DocumentSync(context, this.documentId, this.doc, this.handleSyncChange);
-      // A transaction of this instance may be running.
-      for (const other of predecessors) queueMicrotask(() => this.inheritContent(other));
+      for (const predecessor of predecessors) this.inheritUpdates(this.sync, predecessor);
     } catch (error) {
       this.handleFailure(error as BivaneError);
     }
