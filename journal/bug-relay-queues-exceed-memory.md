@@ -17,3 +17,17 @@ The original case now peaks at 629 MiB, and none of 62 probes is refused.
 **Cost.** One field in wire format 3. A refused transfer wastes the chunks of one round trip. Waiting moves do not keep their order, and a slow follower can delay moves that do not involve it.
 
 **Test.** `TestRelaysOfManyMovesStayWithinTheMemoryBudget`. Without the fix, a simulated target reserves 41 MiB of a budget of 16 MiB.
+
+## Automatic moves starved an operator's move
+
+**Found by** a model acting as an independent tester, as a regression of that fix.
+
+**Symptom.** An operator's move of 200 KB took 72 s instead of 16, behind 80 automatic moves of 8 MiB.
+
+**Cause.** It needed the sum of all windows to be below an eighth of the budget, and automatic moves kept that at a fifth.
+
+**Fix.** The eighth applies to operators' moves alone, within the total of a quarter. One of them is always admitted.
+
+**Cost.** The total may exceed the quarter by one window.
+
+**Test.** `TestOperatorMoveDoesNotWaitForAllAutomaticMoves`.

@@ -28,6 +28,7 @@ func (p *Placer) removeStoppingSites(key string, sites []*overlay.Site) []*overl
 // that can host key. It returns fewer if too few can. The nodes of holders may be full.
 func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.Node, count int, holders ...*wire.Member) []*wire.Node {
 	position := location.Position(key)
+	hasRefusedSize := func(node *wire.Node) bool { return p.migrator.HasRefusedSize(key, node) }
 	for _, site := range sites {
 		if len(chosen) >= count {
 			break
@@ -35,7 +36,7 @@ func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.N
 		if slices.ContainsFunc(chosen, func(node *wire.Node) bool { return node.FailureDomain == site.FailureDomain() }) {
 			continue
 		}
-		if peer := p.overlay.HostPeer(site, position, holders...); peer != nil && peer.Node().FailureDomain == site.FailureDomain() {
+		if peer := p.overlay.FindHostPeer(site, position, hasRefusedSize, holders); peer != nil && peer.Node().FailureDomain == site.FailureDomain() {
 			chosen = append(chosen, peer.Node())
 		}
 	}

@@ -2,14 +2,21 @@ package migration
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 const (
 	// spaceAmplification allows for the copies of an import in the store's log and in its compactions.
 	spaceAmplification = 2
-	// diskShortageDuration is how long a node is full after a state did not fit, so that its owner chooses another node.
-	diskShortageDuration = 15 * time.Second
+	// Between two measurements, states of one chunk may take 1/smallStateDivisor of the spare space, whatever other imports reserve.
+	smallStateDivisor = 32
+	// sizeRefusalLifetime is how long a node is not chosen for a group whose state it had no space for.
+	sizeRefusalLifetime = 30 * time.Second
+	maxSizeRefusalCount = 16384
 )
 
 var errNoDiskSpace = errors.New("its disk has too little free space")
@@ -20,29 +27,38 @@ type diskBudget struct {
 	spareBytes int64
 	// reservedBytes is the size of the unfinished imports, and unmeasuredBytes that of those that have ended since the measurement.
 	reservedBytes, unmeasuredBytes int64
-	shortageEndsAt                 time.Duration
+	// largestBytes is the size of the largest of those imports.
+	largestBytes int64
+	// smallStateBytes is the size of the states of one chunk that have arrived since the measurement.
+	smallStateBytes int64
 }
 
 // SetSpareDiskBytes records a measurement of the free space above the low-disk threshold.
 func (m *Migrator) SetSpareDiskBytes(spareBytes int64) {
-	m.disk.spareBytes, m.disk.unmeasuredBytes = spareBytes, 0
+	m.disk = diskBudget{spareBytes: spareBytes, reservedBytes: m.disk.reservedBytes}
+	for _, key := range slices.Sorted(maps.Keys(m.inboundByKey)) {
+		m.disk.largestBytes = max(m.disk.largestBytes, m.inboundByKey[key].reservedBytes)
+	}
 }
 
-// HasDiskShortage reports whether the node has refused a replica for its size within diskShortageDuration.
-func (m *Migrator) HasDiskShortage() bool {
-	return m.disk.shortageEndsAt != 0 && m.env.Clock.Now() < m.disk.shortageEndsAt
+// HasRefusedSize reports whether node has refused this node's reservation of key for lack of disk space within sizeRefusalLifetime.
+func (m *Migrator) HasRefusedSize(key string, node *wire.Node) bool {
+	expiresAt, found := m.sizeRefusals.Peek(reservationID{key, node.Name})
+	return found && m.env.Clock.Now() < expiresAt
 }
 
-// admitStateSize returns errNoDiskSpace, and starts a shortage, unless stateBytes of key fit beside the other imports.
+// admitStateSize returns errNoDiskSpace unless stateBytes of key fit beside the other imports.
 func (m *Migrator) admitStateSize(key string, stateBytes uint64) error {
 	addedBytes := int64(stateBytes)
 	if unfinished := m.inboundByKey[key]; unfinished != nil {
 		addedBytes -= unfinished.reservedBytes
 	}
-	if addedBytes <= 0 || m.disk.reservedBytes+m.disk.unmeasuredBytes+addedBytes <= m.disk.spareBytes/spaceAmplification {
+	// The store reuses its log during a large import, so the largest counts only one and a half times.
+	requiredBytes := spaceAmplification*(m.disk.reservedBytes+m.disk.unmeasuredBytes+addedBytes) - max(m.disk.largestBytes, int64(stateBytes))/2
+	fitsAsSmallState := stateBytes <= chunkBytes && m.disk.smallStateBytes+addedBytes <= m.disk.spareBytes/smallStateDivisor
+	if addedBytes <= 0 || requiredBytes <= m.disk.spareBytes || fitsAsSmallState {
 		return nil
 	}
-	m.disk.shortageEndsAt = m.env.Clock.Now() + diskShortageDuration
 	return errNoDiskSpace
 }
 
@@ -51,6 +67,10 @@ func (d *diskBudget) reserveSpace(transfer *receiver, stateBytes uint64) {
 	addedBytes := max(0, int64(stateBytes)-transfer.reservedBytes)
 	transfer.reservedBytes += addedBytes
 	d.reservedBytes += addedBytes
+	d.largestBytes = max(d.largestBytes, transfer.reservedBytes)
+	if stateBytes <= chunkBytes {
+		d.smallStateBytes += addedBytes
+	}
 }
 
 // releaseSpace ends the reservation of transfer at the next measurement.

@@ -109,13 +109,17 @@ type Migrator struct {
 	inboundByKey    map[string]*receiver
 	relays          map[uint64]*relay
 	ingress, egress *throttle
-	offers          *simplelru.LRU[offerID, offer]
+	offers          *simplelru.LRU[reservationID, offer]
 	statistics      Statistics
 	// retainedBytes is the most omitted content that the relays keep in memory.
 	retainedBytes int
 	// relayWindowBytes is the sum of the windows of the relays that have unacknowledged chunks.
 	relayWindowBytes int
-	disk             diskBudget
+	// operatorWindowBytes is the part of relayWindowBytes that is for operators' moves.
+	operatorWindowBytes int
+	disk                diskBudget
+	// sizeRefusals holds when each refusal for lack of disk space expires.
+	sizeRefusals *simplelru.LRU[reservationID, time.Duration]
 }
 
 // move is a move that this node started as the owner.
@@ -138,13 +142,15 @@ type move struct {
 // New returns an idle migrator.
 func New(env *host.Environment, links *link.Manager, engine *replication.Engine, config Config, handler Handler) *Migrator {
 	bytesPerSecond := cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond)
-	offers, _ := simplelru.NewLRU[offerID, offer](maxOfferCount, nil) // It fails only for a size below 1.
+	offers, _ := simplelru.NewLRU[reservationID, offer](maxOfferCount, nil) // It fails only for a size below 1.
+	sizeRefusals, _ := simplelru.NewLRU[reservationID, time.Duration](maxSizeRefusalCount, nil)
 	return &Migrator{
 		offers: offers, env: env, links: links, engine: engine, handler: handler,
 		moves: map[*replication.Replica]*move{}, outbound: map[*replication.Replica][]*sender{}, inbound: map[uint64]*receiver{},
 		waiters: map[*replication.Replica][]*host.Timer{}, inboundByKey: map[string]*receiver{}, relays: map[uint64]*relay{},
 		preemptorCounts: map[*replication.Replica]int{}, replacementCounts: map[*replication.Replica][admission.ClassCount]int{},
 		ingress: newThrottle(env, bytesPerSecond), egress: newThrottle(env, bytesPerSecond), disk: diskBudget{spareBytes: math.MaxInt64},
+		sizeRefusals: sizeRefusals,
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	maxOfferBacklog = 5
 )
 
-type offerID struct{ key, node string }
+type reservationID struct{ key, node string }
 
 type offer struct {
 	members   []*wire.Member
@@ -50,7 +50,7 @@ func (m *Migrator) SendOffer(key string, owner *link.Peer, followerCount int) {
 
 // HandleOffer stores a Reservation that answers no call.
 func (m *Migrator) HandleOffer(from *link.Peer, message *wire.Message) {
-	m.offers.Add(offerID{message.Key, from.Node().Name}, offer{message.GetReservation().Members, m.env.Clock.Now() + offerLifetime})
+	m.offers.Add(reservationID{message.Key, from.Node().Name}, offer{message.GetReservation().Members, m.env.Clock.Now() + offerLifetime})
 	// An early read may have started the move already.
 	if own := m.moves[m.engine.Find(message.Key)]; own != nil && own.useOffer != nil {
 		own.useOffer()
@@ -62,7 +62,7 @@ func (m *Migrator) takeOffer(key string, nodes []*wire.Node, request *wire.Reser
 	if len(nodes) != 1 {
 		return nil
 	}
-	id := offerID{key, nodes[0].Name}
+	id := reservationID{key, nodes[0].Name}
 	found, _ := m.offers.Peek(id)
 	m.offers.Remove(id)
 	if m.env.Clock.Now() >= found.expiresAt || len(found.members) != int(request.FollowerCount)+1 {

@@ -16,11 +16,12 @@ import (
 const retainedCapacityDivisor = 4
 
 // A relay starts if the windows of the active ones stay within the memory budget divided by one of these.
-// Large moves thus leave room for those that editors wait for, and both for documents of one chunk.
+// Operators' moves and those that follow editors thus leave room for each other, and for documents of one chunk.
 const (
-	windowCapacityDivisor         = 8
+	// operatorWindowCapacityDivisor applies to the windows of operators' moves alone.
+	operatorWindowCapacityDivisor = 8
 	optionalWindowCapacityDivisor = 5
-	smallWindowCapacityDivisor    = 4
+	totalWindowCapacityDivisor    = 4
 )
 
 // relay takes the one stream that the target of a move gets. For each chunk in turn, it restores the content
@@ -38,6 +39,7 @@ type relay struct {
 	retainedBytes int
 	// windowBytes bounds the unacknowledged backlog, and chargedBytes is the relay's part of Migrator.relayWindowBytes.
 	windowBytes, chargedBytes int
+	isOperatorMove            bool
 	// queue holds the chunks that are not yet passed on. Work on the first is in progress.
 	queue []*wire.Chunk
 	// ack is the last that was sent, and callIDs are the latest calls for the chunks after it.
@@ -60,6 +62,7 @@ func (m *Migrator) relayChunk(owner *link.Peer, message *wire.Message) {
 			return
 		}
 		r = &relay{migrator: m, owner: owner, key: message.Key, transferID: chunk.TransferId, ack: &wire.ChunkAck{}, windowBytes: windowBytes}
+		r.isOperatorMove = !isOptional(chunk.Priority)
 		r.restoreContent, m.relays[r.transferID] = m.handler.NewContentRestorer(r.key), r
 		r.retainedBytes, m.retainedBytes = retainedBytes, m.retainedBytes+retainedBytes
 		r.expiry = m.env.Clock.NewTimer(func() { r.stopRelay(errors.New("the transfer has expired")) })
@@ -85,17 +88,26 @@ func (m *Migrator) relayChunk(owner *link.Peer, message *wire.Message) {
 // canStartRelay reports whether a new relay may queue windowBytes. The sum is separate from the reservations of moves, which
 // include this node's own senders, so two nodes that send to each other cannot deadlock.
 func (m *Migrator) canStartRelay(windowBytes int, priority *wire.Priority) bool {
-	divisor := windowCapacityDivisor
-	if windowBytes <= chunkBytes {
-		divisor = smallWindowCapacityDivisor
-	} else if isOptional(priority) {
-		divisor = optionalWindowCapacityDivisor
+	fitsBudget := func(activeBytes, divisor int) bool {
+		return activeBytes == 0 || activeBytes+windowBytes <= m.env.Admission.GetCapacityBytes()/divisor
 	}
-	return m.relayWindowBytes == 0 || m.relayWindowBytes+windowBytes <= m.env.Admission.GetCapacityBytes()/divisor
+	switch {
+	case windowBytes <= chunkBytes:
+		return fitsBudget(m.relayWindowBytes, totalWindowCapacityDivisor)
+	case isOptional(priority):
+		return fitsBudget(m.relayWindowBytes, optionalWindowCapacityDivisor)
+	default:
+		// With a small budget, the other moves may leave less than one window.
+		return m.operatorWindowBytes == 0 ||
+			fitsBudget(m.operatorWindowBytes, operatorWindowCapacityDivisor) && fitsBudget(m.relayWindowBytes, totalWindowCapacityDivisor)
+	}
 }
 
 func (r *relay) setChargedBytes(sizeBytes int) {
 	r.migrator.relayWindowBytes += sizeBytes - r.chargedBytes
+	if r.isOperatorMove {
+		r.migrator.operatorWindowBytes += sizeBytes - r.chargedBytes
+	}
 	r.chargedBytes = sizeBytes
 }
 

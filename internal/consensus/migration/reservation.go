@@ -44,6 +44,9 @@ func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve
 	for index, node := range nodes {
 		message := &wire.Message{Key: key, Body: &wire.Message_Reserve{Reserve: request}}
 		m.links.GetPeer(node).Call(message, reserveTimeout, func(reply *wire.Message, err error) {
+			if reply.GetReservation().GetIsSizeRefused() {
+				m.sizeRefusals.Add(reservationID{key, node.Name}, m.env.Clock.Now()+sizeRefusalLifetime)
+			}
 			if reply.GetReservation().GetIsLinkReset() {
 				err = link.ErrReset
 			} else if refusal := reply.GetReservation().GetRefusal(); refusal != "" {
@@ -86,7 +89,9 @@ func (m *Migrator) HandleReserve(from *link.Peer, message *wire.Message) {
 	reply := func(followers []*wire.Member, err error) {
 		reservation := &wire.Reservation{Members: append([]*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}, followers...)}
 		if err != nil {
-			reservation = &wire.Reservation{Refusal: err.Error(), IsLinkReset: errors.Is(err, link.ErrReset)}
+			reservation = &wire.Reservation{
+				Refusal: err.Error(), IsLinkReset: errors.Is(err, link.ErrReset), IsSizeRefused: errors.Is(err, errNoDiskSpace),
+			}
 		}
 		from.Reply(message, &wire.Message{Body: &wire.Message_Reservation{Reservation: reservation}})
 	}

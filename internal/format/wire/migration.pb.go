@@ -162,7 +162,9 @@ type Reservation struct {
 	// The receiver and then its followers, each with node and boot_id only.
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// The refusal is for a reset of the link to a follower.
-	IsLinkReset   bool `protobuf:"varint,9,opt,name=is_link_reset,json=isLinkReset,proto3" json:"is_link_reset,omitempty"`
+	IsLinkReset bool `protobuf:"varint,9,opt,name=is_link_reset,json=isLinkReset,proto3" json:"is_link_reset,omitempty"`
+	// The refusal is for lack of space for Reserve.size_bytes on the receiver's own disk.
+	IsSizeRefused bool `protobuf:"varint,10,opt,name=is_size_refused,json=isSizeRefused,proto3" json:"is_size_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *Reservation) GetMembers() []*Member {
 func (x *Reservation) GetIsLinkReset() bool {
 	if x != nil {
 		return x.IsLinkReset
+	}
+	return false
+}
+
+func (x *Reservation) GetIsSizeRefused() bool {
+	if x != nil {
+		return x.IsSizeRefused
 	}
 	return false
 }
@@ -841,11 +850,13 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\bpriority\x18\x02 \x01(\v2\x18.bivane.wire.v1.PriorityR\bpriority\x12,\n" +
 	"\x06source\x18\x03 \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\x12%\n" +
 	"\x0efollower_count\x18\x04 \x01(\rR\rfollowerCount\x12.\n" +
-	"\aholders\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\aholders\"}\n" +
+	"\aholders\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\aholders\"\xa5\x01\n" +
 	"\vReservation\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.bivane.wire.v1.MemberR\amembers\x12\"\n" +
-	"\ris_link_reset\x18\t \x01(\bR\visLinkReset\"\xc8\x01\n" +
+	"\ris_link_reset\x18\t \x01(\bR\visLinkReset\x12&\n" +
+	"\x0fis_size_refused\x18\n" +
+	" \x01(\bR\risSizeRefused\"\xc8\x01\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +

@@ -73,6 +73,7 @@ func (m *Reservation) CloneVT() *Reservation {
 	r := new(Reservation)
 	r.Refusal = m.Refusal
 	r.IsLinkReset = m.IsLinkReset
+	r.IsSizeRefused = m.IsSizeRefused
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -409,6 +410,16 @@ func (m *Reservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSizeRefused {
+		i--
+		if m.IsSizeRefused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IsLinkReset {
 		i--
@@ -1032,6 +1043,9 @@ func (m *Reservation) SizeVT() (n int) {
 	if m.IsLinkReset {
 		n += 2
 	}
+	if m.IsSizeRefused {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1642,6 +1656,26 @@ func (m *Reservation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLinkReset = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSizeRefused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSizeRefused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

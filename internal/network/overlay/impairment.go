@@ -80,11 +80,14 @@ func (s *Site) HasImpairedNode() bool { return s.hasImpairedNode }
 
 func (n *Node) isImpaired() bool { return n.Impairment != Impairment{} }
 
-// selectHost returns the node that takes a new replica of position, or nil. One of holders may be full.
-func (s *Site) selectHost(position uint64, holders ...*wire.Member) *Node {
+// selectHost returns the node that takes a new replica of position, or nil.
+func (s *Site) selectHost(position uint64) *Node { return s.selectHostExcept(position, nil, nil) }
+
+// selectHostExcept is selectHost with the parameters of Overlay.FindHostPeer.
+func (s *Site) selectHostExcept(position uint64, isFull func(*wire.Node) bool, holders []*wire.Member) *Node {
 	canHost := func(node *Node) bool {
 		isOnNode := func(holder *wire.Member) bool { return holder.Node.Name == node.Node.Name }
-		return node.canHost() || node.canKeepReplica() && slices.ContainsFunc(holders, isOnNode)
+		return node.canHost() && (isFull == nil || !isFull(node.Node)) || node.canKeepReplica() && slices.ContainsFunc(holders, isOnNode)
 	}
 	isSound := func(node *Node) bool {
 		return node.Impairment.SyncDelay == 0 && !node.Impairment.IsUnstable && !node.isStopping() && canHost(node)

@@ -43,9 +43,15 @@ func (o *Overlay) SuccessorPeer(position uint64) *link.Peer {
 }
 
 // HostPeer is RangePeer for a new replica: it skips nodes that are unavailable, draining or full, and
-// if possible those that are impaired or stopping. The nodes of holders have the replica already, so they may be full.
-func (o *Overlay) HostPeer(site *Site, position uint64, holders ...*wire.Member) *link.Peer {
-	host := o.getPeer(site.selectHost(position, holders...))
+// if possible those that are impaired or stopping.
+func (o *Overlay) HostPeer(site *Site, position uint64) *link.Peer {
+	return o.FindHostPeer(site, position, nil, nil)
+}
+
+// FindHostPeer is HostPeer for one group. isFull, unless it is nil, names further nodes that are too full for it.
+// The nodes of holders have the replica already, so they may be full.
+func (o *Overlay) FindHostPeer(site *Site, position uint64, isFull func(*wire.Node) bool, holders []*wire.Member) *link.Peer {
+	host := o.getPeer(site.selectHostExcept(position, isFull, holders))
 	if suspected := site.selectNode(position, (*Node).isSuspected); host == nil && suspected != nil {
 		// The caller needs the site, so a background redial would be too slow.
 		o.getPeer(suspected).Probe()

@@ -179,9 +179,7 @@ func (f *Fabric) updateLocalState() {
 	f.overlay.SetFull(f.isFull())
 }
 
-func (f *Fabric) isFull() bool {
-	return f.isDiskLow || f.hasMaxReplicas() || f.migrator.HasDiskShortage()
-}
+func (f *Fabric) isFull() bool { return f.isDiskLow || f.hasMaxReplicas() }
 
 // hasMaxReplicas includes the dormant replicas, because a node cannot refuse to start one whose group is chosen.
 func (f *Fabric) hasMaxReplicas() bool {

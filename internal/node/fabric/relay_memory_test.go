@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -52,4 +54,34 @@ func TestRelaysOfManyMovesStayWithinTheMemoryBudget(t *testing.T) {
 		sentBytes += int(getFabric(node).Statistics().Migration.SentBytes)
 	}
 	require.Less(t, sentBytes, documentCount*documentBytes*5/4, "the owners did not send one stream for each move")
+}
+
+func TestOperatorMoveDoesNotWaitForAllAutomaticMoves(t *testing.T) {
+	const capacityBytes, documentCount, documentBytes = 32 << 20, 96, 1 << 20
+	c, _ := startTransferCluster(t, 1<<20, 1, 200<<10)
+	sources, edit := c.Nodes()[1:sitesPerArea*nodesPerSite], strings.Repeat("x", documentBytes)
+	for index := range documentCount {
+		require.Nil(t, c.Submit(sources[index%len(sources)], fmt.Sprint(index), newAppendRequest(newAppend(1, edit))).Error)
+	}
+	targets, activeCount := c.getSiteNodes(targetSiteIndex), 0
+	for _, node := range targets {
+		node.Environment().Admission.SetMemory(capacityBytes, 0)
+	}
+	for index := range documentCount {
+		require.Nil(t, c.Submit(sources[index%len(sources)], fmt.Sprint(index), newAppendRequest(newAppend(2, "x"))).Error)
+		plan := migration.Plan{Voters: []*wire.Node{targets[index%len(targets)].Self}, FollowerCount: 2, Priority: &wire.Priority{SavingPerByte: 1}}
+		for _, node := range c.Nodes()[nodesPerSite:] {
+			node.Do(func() {
+				if replica := getFabric(node).Engine().Find(location.DocumentKey(fmt.Sprint(index))); replica != nil && replica.IsOwner() {
+					activeCount++
+					getFabric(node).Migrator().Move(replica, plan, func(error) { activeCount-- })
+				}
+			})
+		}
+	}
+	c.RunFor(3 * time.Second)
+	initialCount := activeCount
+	c.startDistantMove()
+	require.True(t, c.RunUntil(3*time.Minute, c.hasMoved))
+	require.Greater(t, activeCount, initialCount*3/4, "a quarter of the automatic moves finished first")
 }

@@ -122,7 +122,8 @@ func (r *Repairer) canShrink(replica *replication.Replica, voters []*wire.Node) 
 	for _, site := range r.Overlay.KnownSites() {
 		isUsed := slices.ContainsFunc(voters, func(voter *wire.Node) bool { return voter.FailureDomain == site.FailureDomain() })
 		for _, node := range site.Nodes() {
-			if !isUsed && node.Full && !node.Draining && !r.Membership.IsLost(node.Node) {
+			isFull := node.Full || r.Migrator.HasRefusedSize(replica.Key(), node.Node)
+			if !isUsed && isFull && !node.Draining && !r.Membership.IsLost(node.Node) {
 				return false
 			}
 		}

@@ -1,0 +1,47 @@
+package fabric_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+const largeDocumentBytes = 1 << 20
+
+// startLargeRepair leaves each node spareBytes, and crashes a follower of a document of largeDocumentBytes.
+func startLargeRepair(t *testing.T, spareBytes int64) (c *cluster, survivors []*world.Node, isRepaired func() bool) {
+	c, _ = startTransferCluster(t, 1<<20, 4, largeDocumentBytes/4)
+	c.RunFor(5 * time.Second)
+	for _, node := range c.Nodes() {
+		node.Do(func() { getFabric(node).SetSpareDiskBytes(spareBytes) })
+	}
+	initialHolders := c.listRankedReplicas()
+	initialHolders[1].Crash()
+	survivors = slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool { return node == initialHolders[1] })
+	return c, survivors, func() bool {
+		return slices.ContainsFunc(c.listHolders(), func(node *world.Node) bool { return !slices.Contains(initialHolders, node) })
+	}
+}
+
+// journal/bug-transfers-overfill-node.md
+func TestRefusedSizeAffectsNoOtherDocument(t *testing.T) {
+	c, survivors, isRepaired := startLargeRepair(t, largeDocumentBytes/2)
+	require.False(t, c.RunUntil(3*time.Minute, func() bool {
+		return slices.ContainsFunc(survivors, func(node *world.Node) bool { return getFabric(node).Overlay().LocalNode().Full })
+	}), "a node with spare disk space is full")
+	require.False(t, isRepaired())
+	require.Nil(t, c.Submit(survivors[0], "small", newAppendRequest(newAppend(1, "x"))).Error)
+
+	distant := survivors[len(survivors)-1]
+	distant.Do(func() { getFabric(distant).SetSpareDiskBytes(1 << 30) })
+	require.True(t, c.RunUntil(2*time.Minute, isRepaired), "the owner has not chosen the only node with enough space")
+}
+
+func TestDocumentThatDoesNotFitTwiceIsRepaired(t *testing.T) {
+	c, _, isRepaired := startLargeRepair(t, largeDocumentBytes*7/4)
+	require.True(t, c.RunUntil(3*time.Minute, isRepaired))
+}
