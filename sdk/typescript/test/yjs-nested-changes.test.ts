@@ -191,7 +191,10 @@ test("reloading a subdocument offline neither stores its saved content nor keeps
   const store = new FixedStore(getDocumentId(), []);
   let storedBytes = 0;
   const queue = store.createQueue();
-  queue.addEdits = async (edits) => edits.forEach(({ data }) => (storedBytes += data.length));
+  queue.addEdits = (edits) => {
+    for (const { data } of edits) storedBytes += data.length;
+    return Promise.resolve();
+  };
   store.createQueue = () => queue;
   const { client, doc, provider } = await openParent(() => "", store);
   addChild(doc).getText("saved").insert(0, "a".repeat(100_000));
