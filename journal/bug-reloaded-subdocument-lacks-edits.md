@@ -16,4 +16,4 @@ That tester found three more ways to lose such edits: a move in one transaction,
 
 **Cost.** Both instances may send the unsaved changes, so the log can have them twice until a compaction. The content is the same.
 
-**Test.** "a subdocument that is loaded again" in `sdk/typescript/test/yjs-synced.test.ts`, and the last three tests of `yjs-nested-changes.test.ts`.
+**Test.** "a subdocument that is loaded again" in `sdk/typescript/test/yjs-synced.test.ts`, and the tests of moves and reloads in `yjs-nested-changes.test.ts`.

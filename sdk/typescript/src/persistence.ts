@@ -45,6 +45,8 @@ export class Persistence {
   isBlocking = true;
   /** The store may hold edits of earlier sessions that have no ack, and that the session has not adopted. */
   isRestoring = true;
+  /** The session has ended before it could take the queues that it had claimed. */
+  hasUnreadQueues = false;
   /** The number of restored edits that this object is sending. */
   restoredCount = 0;
   /** The errors of the restored queues whose last attempt has failed. */
@@ -148,6 +150,8 @@ export class Persistence {
       await this.sendQueues([...claimedQueues], signal);
     } catch (error) {
       if (!signal.aborted) throw error;
+      this.hasUnreadQueues = this.isBlocking && claimedQueues.size > 0;
+      if (this.hasUnreadQueues) this.listener.handleProgress();
     } finally {
       for (const { queue } of claimedQueues) queue.release();
     }

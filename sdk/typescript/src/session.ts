@@ -284,7 +284,8 @@ export class Session extends StateEmitter<SessionEvents> {
       handleProgress: () => {
         this.attachOutbox();
         this.emitState();
-        if (!this.persistence?.isBlocking) source?.handleStoreRead?.();
+        if (!this.persistence?.isBlocking || this.persistence.hasUnreadQueues)
+          source?.handleStoreRead?.();
       },
       handleWarning: (error) => this.emit("warning", error),
       handleEdit: () => this.attributeEdits(),

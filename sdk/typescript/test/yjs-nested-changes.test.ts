@@ -7,7 +7,7 @@ import { YjsProvider } from "../src/yjs/index.ts";
 import { signToken } from "../../../web/testing/token-server.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
-import { FixedStore } from "./yjs-store.ts";
+import { encodeText, FixedStore } from "./yjs-store.ts";
 
 const getCluster = useCluster();
 const { getDocumentId, createAdminClient, openEditor, readStoredText } = useYjsDocument(getCluster);
@@ -230,4 +230,27 @@ test("the next user does not see the changes of a subdocument that never had a t
   getChild(doc).load();
   await expect.poll(() => codes).toContain("permission_denied");
   expect(getChild(doc).getText().toJSON()).toBe("");
+});
+
+test("a refused subdocument is an error once its store shows edits", async () => {
+  const store = new FixedStore(getDocumentId(), []);
+  const { doc, provider } = await openParent(denyAccess, store);
+  const childStore = new FixedStore(`${getDocumentId()}/child`, [[encodeText("draft", 1)]]);
+  const refused = new Promise((resolve) => provider.on("warning", resolve));
+  store.claimQueues = () => refused.then(() => childStore.claimQueues());
+  addChild(doc);
+  await refused;
+  await new Promise(setImmediate);
+  expect(provider.state).toMatchObject({ isSaved: false, error: { code: "permission_denied" } });
+});
+
+test("a subdocument that one update adds and removes is not opened", async () => {
+  let tokenCount = 0;
+  const { doc, provider } = await openParent(() => (tokenCount++, ""));
+  const author = new Y.Doc({ gc: false });
+  addChild(author);
+  author.getMap("children").delete("child");
+  Y.applyUpdate(doc, Y.encodeStateAsUpdate(author));
+  await Promise.all([provider.waitSynced(), provider.waitSaved()]);
+  expect(tokenCount).toBe(0);
 });

@@ -146,6 +146,7 @@ export class DocumentSync {
     return (
       !tracker.isSaved ||
       restored.pendingCount > 0 ||
+      !!this.session.persistence?.hasUnreadQueues ||
       !!detector.conflict ||
       this.hasUnreportedChanges
     );

@@ -71,7 +71,10 @@ export class Subdocuments {
       const child = this.children.get(doc);
       if (child) this.unloadedChildren.add(child);
     }
-    for (const doc of new Set([...added, ...loaded])) this.addChild(doc, loaded.has(doc));
+    for (const doc of new Set([...added, ...loaded])) {
+      // Yjs never destroys a subdocument that one transaction adds and removes.
+      if (!doc._item?.deleted) this.addChild(doc, loaded.has(doc));
+    }
     this.handleChange();
   };
 
