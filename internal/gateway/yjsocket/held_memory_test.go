@@ -216,3 +216,19 @@ func TestHeldChangeWaitsForItsDependencyAfterADelayedLoad(t *testing.T) {
 	f.appendWithoutGateway(offlineEdit)
 	f.requireStored(storedEdit, offlineEdit, change)
 }
+
+func TestHeldChangeWaitsForADependencyThatAnotherNodeDelays(t *testing.T) {
+	f := startFixture(t, gateway.Config{YjsLimits: yjsocket.Limits{RetryTimeout: time.Second}})
+	f.postEdits(storedEdit)
+	overload := overloadedService{f.service, make(chan struct{})}
+	f.startGateway(gateway.Config{Service: overload}).sendAndLeave(yjs.StateVector{1: 3}, offlineEdit)
+	f.sendAndLeave(yjs.StateVector{1: 4}, laterChanges["replacement"])
+	time.Sleep(5 * time.Second)
+	close(overload.ended)
+	f.waitForRelease()
+	var symptom error
+	if seq := f.service.ReadAll(documentID).Seq; seq < 3 {
+		symptom = fmt.Errorf("the document has seq %d without the held change", seq)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}

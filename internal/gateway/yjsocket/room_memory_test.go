@@ -15,12 +15,25 @@ import (
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
+// blockedService opens no session until unblocked is closed.
+type blockedService struct {
+	service.Service
+	unblocked chan struct{}
+}
+
+func (s blockedService) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	<-s.unblocked
+	return s.Service.Open(options, listener)
+}
+
 func TestRoomsThatExceedTheBudgetFreeTheirHistoriesAndReloadOneAtATime(t *testing.T) {
 	loop := capacitytest.NewLoop()
-	h := New(Config{Gate: loop.Gate, Service: servicetest.New(t), Registerer: prometheus.NewRegistry()})
+	blocked := blockedService{servicetest.New(t), make(chan struct{})}
+	h := New(Config{Gate: loop.Gate, Service: blocked, Registerer: prometheus.NewRegistry()})
 	loop.SetMemory(1<<20, 1<<20)
 	first, second := newRoom(h, "first"), newRoom(h, "second")
 	edit := &wire.Edit{Seq: 1, Data: yjstest.EncodeInsertion(1, 0, strings.Repeat("x", 2*largeBatchBytes))}
@@ -41,6 +54,18 @@ func TestRoomsThatExceedTheBudgetFreeTheirHistoriesAndReloadOneAtATime(t *testin
 	case <-time.After(retryDelay):
 	}
 	h.reloadSlots.Release(1)
+	waiting := reloads[0]
+	select {
+	case <-reloads[0].started:
+		waiting = reloads[1]
+	case <-reloads[1].started:
+	}
+	select {
+	case <-waiting.started:
+		require.FailNow(t, "a running reload does not block the next one")
+	case <-time.After(3 * retryDelay):
+	}
+	close(blocked.unblocked)
 	for _, queued := range append(reloads, reloads[0]) {
 		<-queued.started
 		h.releaseRoom(queued.room)
@@ -55,6 +80,24 @@ func TestSmallRoomThatExceedsTheBudgetFreesItsHistory(t *testing.T) {
 	failed.processEvents(events{pages: []*wire.Page{{Seq: 2, Edits: []*wire.Edit{{Seq: 1, Data: yjstest.EncodeInsertion(1, 0, "x")}}}}})
 	require.NotNil(t, failed.failure.Load())
 	require.Empty(t, failed.getStateVector())
+}
+
+func TestRoomWhoseHeadArrivesAloneLoadsOnlyUpToMaxUnadmittedBytes(t *testing.T) {
+	for sizeBytes, isLoadExpected := range map[int]bool{maxUnadmittedBytes / 4: true, 2 * maxUnadmittedBytes: false} {
+		loop := capacitytest.NewLoop()
+		r := newRoom(New(Config{Gate: loop.Gate, Service: servicetest.New(t), Registerer: prometheus.NewRegistry()}), "notes")
+		loop.SetMemory(1<<20, 0)
+		r.inbox.headSeq.Store(1)
+		r.processEvents(events{head: &wire.Page{}})
+		require.Nil(t, r.failure.Load())
+		require.False(t, r.isLoaded.Load())
+		loop.SetMemory(1<<20, 1<<20)
+		edit := &wire.Edit{Seq: 1, Data: yjstest.EncodeInsertion(1, 0, strings.Repeat("x", sizeBytes))}
+		r.processEvents(events{pages: []*wire.Page{{Seq: 1, Edits: []*wire.Edit{edit}}}})
+		require.Equal(t, isLoadExpected, r.isLoaded.Load())
+		require.Equal(t, isLoadExpected, r.failure.Load() == nil)
+		require.Equal(t, isLoadExpected, len(r.getStateVector()) > 0)
+	}
 }
 
 func TestQueuedRoomsReloadFasterThanOnePerCheckInterval(t *testing.T) {
