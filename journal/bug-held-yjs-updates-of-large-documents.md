@@ -21,10 +21,17 @@ On separate processes, both bursts then lost no update, with a peak RSS of 978 t
 At first the time in the queue counted toward that minute. Another model tester then lost the second update of a client, whose first waited for the same load
 (`TestHeldChangeWaitsForItsDependencyAfterADelayedLoad`).
 
-**Cost.** An update may be stored later than a minute after its client has left. A node that stays full for a minute can exceed its budget by one document. An unavailable document delays the queue
+That tester's case still lacked some second updates, which the node had never read. Their connections had joined a loading room, which failed within milliseconds and closed them with 1013.
+Such a writer is now closed no earlier than 2 s after its handshake, and its updates are held meanwhile (`TestFirstChangeIsStoredAlthoughItsRoomFailsBeforeItIsRead`).
+An update that arrives after the close is stored only if its client reconnects.
+
+**Cost.** A writer whose document does not fit gets `overloaded` up to 2 s later. An update may be stored later than a minute after its client has left. A node that stays full for a minute can exceed its budget by one document. An unavailable document delays the queue
 for 5 s, or until its updates expire if it is that one document.
 
 **Open.** The load is abandoned, and the update discarded, if a part of the document already exceeds the whole budget. Continuing would risk the process, and every other update in it.
+
+An update is also discarded if its dependency waits in another node's queue for over a minute after the update's own document has loaded. No node knows another's queue, so it cannot
+distinguish that dependency from one that was never sent. No fix was tried. `TestHeldChangeWaitsForADependencyThatAnotherNodeDelays` is expected to fail.
 
 **Tests.** `TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime`, `TestHeldChangeIsStoredAfterAnOverloadThatOutlastsTheRetryTimeout`, `TestChangeIsStoredAlthoughTheNodeAdmitsNoEditForTheRetryTimeout`
 and those of `room_memory_test.go`. `TestHeldChangeIsStoredInADocumentThatExceedsTheWholeBudget` is expected to fail.

@@ -48,6 +48,8 @@ Further model testers found these faults in the first version of the fix:
 - The same holds if the only editor's node pauses for a second and its client reconnects. Reads of 1.5 million map entries then got 503 after 4 s until the erasure had ended.
 - A read that reaches a new owner before any editor's node has subscribed there can still compact a document that is in use.
 - A clean document that has earlier edits, and exceeds the first page or 64 KiB with its snapshot, is checked once by each node, for each period with editors.
+  Its editors wait for that check. A model tester opened 400 such documents of 940 KB at once, with three nodes on five cores. The longest sync took 30 to 38 s and the median 20 to 27 s.
+  The longest took 11 s while the wait had a limit of 3 s, and 3.4 s with 6312968.
 - An open merges up to 64 KiB on the event loop. A node's first editor of a Yjs document sends one more `Interest`.
 
 ## Tests

@@ -232,3 +232,21 @@ func TestHeldChangeWaitsForADependencyThatAnotherNodeDelays(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, symptom)
 }
+
+func TestFirstChangeIsStoredAlthoughItsRoomFailsBeforeItIsRead(t *testing.T) {
+	loop := capacitytest.NewLoop()
+	f := startFixture(t, gateway.Config{})
+	large := encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/2))
+	f.postEdits(storedEdit, large)
+	loop.SetMemory(smallBudgetBytes, 0)
+	loop.Reserve(admission.Read, smallBudgetBytes/2)
+	f = f.startGateway(gateway.Config{Service: singleBatchService{f.service}, Gate: loop.Gate})
+	author := f.dialClient()
+	time.Sleep(100 * time.Millisecond)
+	author.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+	author.sendMessage(yjs.MessageUpdate, offlineEdit)
+	author.expectClose(websocket.StatusTryAgainLater, "overloaded")
+	loop.SetMemory(1<<30, 0)
+	f.waitForRelease()
+	require.EqualValues(t, 3, f.service.ReadAll(documentID).Seq)
+}

@@ -55,7 +55,7 @@ func (r *room) addMember(c *connection) {
 	defer r.mutex.Unlock()
 	c.member = member{becameCurrent: make(chan struct{}), announcements: map[uint64]*announcement{}}
 	if failure := r.failure.Load(); failure != nil {
-		c.closeWithError(failure)
+		r.closeMember(c, failure)
 		return
 	}
 	r.members[c] = struct{}{}

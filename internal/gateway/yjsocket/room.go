@@ -26,6 +26,10 @@ const (
 // largeBatchBytes exceeds an ordinary page, so opening a document does not wait for large inputs.
 const largeBatchBytes = 2 << 20
 
+// firstInputTimeout is the least age of a writer's connection that is closed because its room does not fit into memory.
+// A close discards unread messages, and the load may fail before the first ones have arrived.
+const firstInputTimeout = 2 * time.Second
+
 // room is the state that a gateway's connections to one document share.
 type room struct {
 	handler    *Handler
@@ -236,9 +240,20 @@ func (r *room) isOutdated(head *wire.Page) bool {
 func (r *room) closeMembers(failure *protocol.Error) {
 	r.failure.Store(failure)
 	for c := range r.members {
-		c.closeWithError(failure)
+		r.closeMember(c, failure)
 	}
 	clear(r.members)
+	clear(r.joining)
+}
+
+// closeMember requires room.mutex.
+func (r *room) closeMember(c *connection, failure *protocol.Error) {
+	delay := firstInputTimeout - time.Since(c.openedAt)
+	if delay <= 0 || c.appender == nil || r.hadCurrentMember || failure.Code != protocol.CodeOverloaded {
+		c.closeWithError(failure)
+		return
+	}
+	time.AfterFunc(delay, func() { c.closeWithError(failure) })
 }
 
 // sendKeepalives sends empty awareness updates, because the client does not see WebSocket pings.
