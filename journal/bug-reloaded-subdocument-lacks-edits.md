@@ -14,6 +14,10 @@ The first version copied the whole earlier `Y.Doc`. A second model tester showed
 It also copied objects that the application had modified, kept every viewed instance, and showed a refused draft to the next user.
 That tester found three more ways to lose such edits: a move in one transaction, a move of the same instance, and `disconnect` without a store. All are fixed.
 
+A third model tester lost a draft that was moved in the transaction that added it, or by inserting before deleting, and got repeated IDs from a moved instance.
+It also saw `isSaved` after the unload of a restored draft. These are fixed too (`yjs-moved-subdocuments.test.ts`). Changes after `disconnect` are only in the `Y.Doc`, as
+documented, so destroying it before `connect` discards them.
+
 **Cost.** Both instances may send the unsaved changes, so the log can have them twice until a compaction. The content is the same.
 
 **Test.** "a subdocument that is loaded again" in `sdk/typescript/test/yjs-synced.test.ts`, and the tests of moves and reloads in `yjs-nested-changes.test.ts`.

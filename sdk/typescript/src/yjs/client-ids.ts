@@ -25,6 +25,8 @@ function findRoot(doc: Y.Doc): Y.Doc {
 function guardDocument(doc: Y.Doc): void {
   if (guardedDocs.has(doc)) return;
   guardedDocs.add(doc);
+  // A destroyed instance loses its listeners, and may be added again.
+  doc.on("destroy", () => guardedDocs.delete(doc));
   let claimedId: number | undefined;
   const getKey = () => `${doc.clientID}/${doc.guid}`;
   const claimClientId = () => {

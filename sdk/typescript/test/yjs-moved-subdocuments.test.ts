@@ -1,0 +1,79 @@
+/** Yjs moves a subdocument by removing one instance and adding another. */
+import { expect, onTestFinished, test } from "vitest";
+import * as Y from "yjs";
+import { YjsProvider } from "../src/yjs/index.ts";
+import { createClient, selectSite, useCluster } from "./fixtures.ts";
+import { useYjsDocument } from "./yjs-fixtures.ts";
+import { encodeText, FixedStore } from "./yjs-store.ts";
+
+const getCluster = useCluster();
+const { getDocumentId, openEditor } = useYjsDocument(getCluster);
+
+const getPages = (doc: Y.Doc) => doc.getMap<Y.Doc>("pages");
+const addPage = (doc: Y.Doc, key: string) =>
+  getPages(doc).set(key, new Y.Doc({ guid: "page", autoLoad: true }));
+const waitForTask = () => new Promise(setImmediate);
+
+async function readMovedText() {
+  const { doc, provider } = openEditor("frankfurt");
+  await provider.waitSynced();
+  return getPages(doc).get("moved")!.getText().toJSON();
+}
+
+test.each(["one transaction", "separate transactions"])(
+  "a new subdocument that is inserted again and then removed in %s keeps its draft",
+  async (mode) => {
+    const { client, doc, provider } = openEditor();
+    client.setSites([]);
+    const createAndMove = () => {
+      addPage(doc, "first").getText().insert(0, "draft");
+      addPage(doc, "moved");
+      getPages(doc).delete("first");
+    };
+    if (mode === "one transaction") doc.transact(createAndMove);
+    else createAndMove();
+    await waitForTask();
+    expect(getPages(doc).get("moved")!.getText().toJSON()).toBe("draft");
+    client.setSites(selectSite(getCluster()));
+    await provider.waitSaved();
+    expect(await readMovedText()).toBe("draft");
+  },
+);
+
+test("a reloaded instance that is moved before its sync does not repeat IDs", async () => {
+  const { doc, provider } = openEditor();
+  const first = addPage(doc, "first");
+  first.getText("other").insert(0, "saved");
+  await provider.waitSaved();
+  first.destroy();
+  const second = getPages(doc).get("first")!;
+  second.load();
+  getPages(doc).delete("first");
+  getPages(doc).set("moved", second).getText().insert(0, "typed");
+  await provider.waitSynced();
+  expect(provider.state.refusal).toBeUndefined();
+  await provider.waitSaved();
+  expect(await readMovedText()).toBe("typed");
+});
+
+test("the restored draft of an unloaded subdocument counts until it is saved", async () => {
+  const store = new FixedStore(`${getDocumentId()}/page`, [[encodeText("draft", 1)]]);
+  const claimQueues = store.claimQueues.bind(store);
+  store.claimQueues = () => Promise.resolve([]);
+  const sites = selectSite(getCluster());
+  const [client, doc] = [createClient({ sites, store }), new Y.Doc()];
+  onTestFinished(() => doc.destroy());
+  const provider = new YjsProvider(client, getDocumentId(), doc);
+  addPage(doc, "moved").destroy();
+  await provider.waitSaved();
+  client.setSites([]);
+  store.claimQueues = claimQueues;
+  const page = getPages(doc).get("moved")!;
+  page.load();
+  await expect.poll(() => page.getText().toJSON()).toBe("draft");
+  page.destroy();
+  expect(provider.state.isSaved).toBe(false);
+  client.setSites(sites);
+  await provider.waitSaved();
+  expect(await readMovedText()).toBe("draft");
+});
