@@ -146,18 +146,24 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A busy page skipped its stored edits](bug-busy-page-skips-stored-edits.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bug-ca-file-variable.md)
 - [After a revival, a repeated deletion registered nothing](bug-cached-deletion-not-registered.md)
+- [A change was lost if its own listener unloaded the subdocument](bug-change-lost-at-destroy-in-listener.md)
 - [A replaced key file was not loaded](bug-changed-key-file-is-not-reloaded.md)
 - [Reads of a large Yjs document failed for as long as a job wrote to it](bug-changing-yjs-document-is-never-read.md)
 - [A Go checkpoint that was resumed twice doubled its edit](bug-checkpoint-resumed-twice.md)
+- [A second tab deleted a closing tab's last edits](bug-claim-deletes-unload-copy.md)
+- [Each read beside an editor merged a clean Yjs document on the event loop](bug-clean-yjs-document-merged-at-each-read.md)
 - [Another subject could take a client ID](bug-client-id-ownership-expired.md)
 - [Sessions and requests outlived client.close()](bug-close-waits-for-token.md)
 - [Concurrent cold reads filled a link and never finished](bug-cold-read-collapse.md)
+- [A commit waits for a throttled transfer](bug-commit-waits-for-throttled-transfer.md)
 - [A Yjs snapshot with every update was refused](bug-complete-yjs-snapshot-refused.md)
 - [Concurrent edits doubled a saved emoji, or cancelled its deletion (open)](bug-concurrent-edits-double-saved-emoji.md)
 - [Concurrent Yjs requests took a node to 3.4 times its `memory_mb`](bug-concurrent-yjs-requests-exceed-memory.md)
 - [No open finishes on very slow uplinks](bug-congestion-collapse.md)
 - [The console stayed green while its node was paused](bug-console-of-paused-node.md)
 - [A second offline reload with an outdated cache deleted a saved paragraph](bug-copied-cache-releases-deletion.md)
+- [TypeScript's `create` returned false for a document that the call had created](bug-create-returns-false-after-retry.md)
+- [Concurrent creations exceed `max_replicas`](bug-creations-exceed-max-replicas.md)
 - [A deleted document without a quorum was never erased](bug-deleted-document-without-quorum.md)
 - [Deleted Yjs text stayed readable](bug-deleted-yjs-text-stays-readable.md)
 - [A repeated DELETE got 204, and the only PUT of a new ID got 200](bug-deletion-and-creation-answers.md)
@@ -181,6 +187,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A format without effect damaged an emoji in the local `Y.Doc`](bug-empty-format-damages-emoji.md)
 - [An empty command shifted a home shard's replies](bug-empty-shard-command.md)
 - [An ID that 6312968 created again after a shard revival has two groups of one generation](bug-equal-generations-after-upgrade.md)
+- [A refused append could take effect after its gateway had forgotten the fence count](bug-evicted-fence-count.md)
 - [At a low limit on open files, eviction closes peer connections that are in use](bug-eviction-closes-active-connections.md)
 - [A forgotten client's edit was applied twice](bug-expired-client-applied-twice.md)
 - [One failed getToken showed a stored draft to the next user](bug-failed-token-shows-previous-draft.md)
@@ -196,13 +203,15 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A home shard that 4039bb0 had revived never regained its documents](bug-first-release-revival-not-reregistered.md)
 - [Flapping links add too many moves (open)](bug-flapping-links-add-moves.md)
 - [A flush that would have freed space waited for space, and blocked every erasure](bug-flush-space-check-blocks-erasures.md)
+- [A node with a damaged catalog erased a replica that a revived home shard did not list yet](bug-forgotten-replica-erased-after-revival.md)
 - [A node that could not start still raised the disk format](bug-format-raised-before-lock.md)
 - [A deletion before a shard revival left the document's bytes at a former holder](bug-former-holder-not-erased-after-revival.md)
 - [A node with a full disk stayed down after space was freed](bug-full-disk-stays-full.md)
 - [A full document refused a deletion by PATCH](bug-full-document-refuses-patch-deletion.md)
 - [The library's own copies filled localStorage, and the next edit was lost](bug-full-local-storage.md)
-- [Home shards leave and rejoin a full node without end (open)](bug-full-node-exchanges-shards.md)
+- [Home shards leave and rejoin a full node without end](bug-full-node-exchanges-shards.md)
 - [A full Yjs document was closed for lack of memory, and its test allowed that](bug-full-yjs-document-memory-refusal.md)
+- [A certificate that was installed before its `NotBefore` was never loaded](bug-future-certificate-never-loaded.md)
 - [A failed write left a gap in the browser's store](bug-gap-after-failed-store-write.md)
 - [A session reported a real gap as an outage for ever](bug-gap-reported-as-outage.md)
 - [The Go library reported an applied edit as refused](bug-go-refusal-of-applied-edit.md)
@@ -212,7 +221,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A held y-websocket change was discarded while an earlier one was being retried](bug-held-yjs-update-discarded-behind-retried-one.md)
 - [A node without memory discarded the updates of a y-websocket client that has left](bug-held-yjs-update-discarded-without-memory.md)
 - [A held y-websocket change was discarded during an outage](bug-held-yjs-update-lost-in-outage.md)
-- [Held y-websocket updates made a node refuse all appends, and still exceed its memory](bug-held-yjs-updates-fill-the-node.md)
+- [Held y-websocket updates made a node refuse all appends, and exceed its memory](bug-held-yjs-updates-fill-the-node.md)
 - [Held y-websocket updates are lost if their documents do not fit into memory together](bug-held-yjs-updates-of-large-documents.md)
 - [An idle HTTP client was told to start again](bug-idle-http-client-gets-gap.md)
 - [An incomplete upload kept the owner's memory for a minute](bug-incomplete-payload-keeps-memory.md)
@@ -230,6 +239,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Concurrent requests on large Yjs documents almost all failed](bug-large-yjs-requests-collapse.md)
 - [A restarted last survivor refused `remove --lost` with advice that could not work](bug-last-survivor-wrong-advice.md)
 - [A burst of cold reads got its first bytes after 8 to 14 s](bug-late-cold-reads.md)
+- [`doc.gc = false` was ignored after the provider's creation](bug-late-gc-option-is-ignored.md)
 - [A compaction or a Yjs update was answered after 6 to 9 s](bug-late-yjs-request.md)
 - [The test of lost documents fails on a busy host](bug-loss-test-fails-on-busy-host.md)
 - [Deleting a lost document left its bytes on former holders](bug-lost-document-not-erased.md)
@@ -255,6 +265,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The only voter that reaches a quorum is not elected](bug-only-connected-voter-is-not-elected.md)
 - [The runbook returned the next original disk during a repair](bug-original-disks-returned-during-repair.md)
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
+- [A stored queue above 128 MiB was never sent](bug-oversized-stored-queue.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
 - [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)
 - [A resumed node reported its pause as a blocked event loop](bug-pause-reported-as-blocked-loop.md)
@@ -267,27 +278,34 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Queued reads never finished if their documents got new snapshots](bug-queued-read-of-replaced-snapshot.md)
 - [Queued native requests ran after their token had expired](bug-queued-request-outlives-token.md)
 - [A backup omitted documents at a site with two nodes](bug-queued-transfer-behind-router.md)
+- [A node without any token key stayed ready](bug-ready-without-token-keys.md)
 - [A y-websocket client that reconnected lost the cursors of idle providers](bug-reconnect-hides-provider-cursors.md)
 - [A refresh could add a subject to a session](bug-refresh-adds-subject.md)
+- [A certificate that a reload had refused served HTTPS](bug-refused-certificate-serves-https.md)
 - [A refused HTTP append created its document](bug-refused-http-append-creates-document.md)
+- [A refused move has cancelled another move](bug-refused-move-cancels-another.md)
 - [A fenced or older snapshot changed a Yjs document](bug-refused-snapshot-changes-document.md)
 - [One refused stored edit ended every later session](bug-refused-stored-edit-ends-sessions.md)
+- [A refused subdocument left its provider unsaved for good](bug-refused-subdocument-never-saved.md)
 - [Moves from several owners take their target beyond its memory budget](bug-relay-queues-exceed-memory.md)
 - [Concurrent cold reads through a relay never finished](bug-relayed-read-collapse.md)
 - [Moves of recently read documents made their target refuse reads](bug-relays-retain-snapshots.md)
 - [A checkpoint of 6312968 was applied twice after the upgrade](bug-released-checkpoint-applied-twice.md)
+- [A reloaded subdocument lacked its own unsaved edits](bug-reloaded-subdocument-lacks-edits.md)
 - [`remove --wait` never ended at a node of the removed site](bug-remove-wait-never-ends.md)
 - [A removed authority kept its connections](bug-removed-authority.md)
 - [A removed token key stayed valid if it was the only one in its file](bug-removed-token-key-stays-valid.md)
 - [The documented renewal of a certificate broke HTTPS](bug-renewal-loses-hosts.md)
 - [A repeated `append --lines` compared another subject's edits](bug-repeated-lines-of-another-subject.md)
 - [A restore that was repeated after a shard revival gave a document two owners](bug-repeated-restore-gives-two-owners.md)
+- [Replaced snapshots of one seq stay in the log](bug-replaced-snapshots-stay-in-log.md)
 - [Waiting requests stop the edits of their connection](bug-requests-stop-connection.md)
 - [A reset between nodes made a move's refusal terminal](bug-reset-refuses-move.md)
 - [A restarted idle node kept the space of deleted ranges](bug-restart-forgets-garbage.md)
 - [A deferral or a transfer restarted the deadline of a read](bug-restarted-deadline.md)
 - [An import that a late chunk had restarted could lack edits](bug-restarted-import-has-a-gap.md)
 - [A newer document whose nodes restart before a second revival loses its ID](bug-restarted-newer-document-loses-id.md)
+- [A site that stopped during a restore failed all its remaining documents](bug-restore-fails-at-stopped-site.md)
 - [A restore into an empty document kept its history](bug-restore-into-empty-document.md)
 - [A repeated restore reported a changed document as verified](bug-restore-verifies-other-content.md)
 - [A restore never ended if its node owned a large document of the file](bug-restore-waits-for-own-memory.md)
@@ -302,7 +320,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The overlay formed two rings that never merged](bug-rings-that-never-merge.md)
 - [One broken link let `remove --lost` remove a running node](bug-running-node-removed-as-lost.md)
 - [A node was `safe_to_stop` in a report that listed its co-voter as unreachable](bug-safe-to-stop-beside-unreachable-voter.md)
+- [`waitSaved` resolved for a change that Yjs had not reported yet](bug-saved-during-unreported-transaction.md)
 - [isSaved was true while a refused edit waited in the store](bug-saved-with-waiting-stored-edit.md)
+- [The replay of saved y-websocket updates discarded some, and kept those of deleted documents](bug-saved-yjs-updates-discarded-or-kept.md)
 - [A large file of saved y-websocket updates kept the restarted node overloaded](bug-saved-yjs-updates-overload-the-next-start.md)
 - [A home shard's record count was too low after a crash](bug-shard-record-count.md)
 - [A short read waited for the transfers of other readers](bug-short-read-waits.md)
@@ -325,6 +345,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A stalled upload blocked the next restore](bug-stalled-restore-upload.md)
 - [Status omitted a document whose replicas had all vanished in rollbacks](bug-status-after-rollbacks.md)
 - [Status omitted lost documents whose move a revived home shard had missed](bug-status-misses-moved-lost-document.md)
+- [Status omits a document that is lost just after its move](bug-status-omits-document-lost-after-move.md)
 - [A stopping node delayed creations at other sites](bug-stop-delays-creations.md)
 - [Two voters that stopped together passed the ownership back and forth](bug-stopping-voters-exchange-ownership.md)
 - [After a restore, one stored edit blocked every later edit](bug-stored-edit-blocks-after-restore.md)
@@ -338,6 +359,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Stored Yjs updates deleted saved text when their dependency was lost](bug-stored-yjs-updates-without-dependency.md)
 - [A provider's state omitted a subdocument during a transaction](bug-subdocument-state-is-late.md)
 - [A subject's new edit was acknowledged as another writer's retry](bug-subject-edit-taken-for-shared-edit.md)
+- [After a shard revival by 4039bb0 and a later one, `revive` chose the older document without a warning](bug-successor-of-first-release-revival.md)
 - [A returning disk's deletion erased a revived document](bug-superseded-deletion-erases-revived-document.md)
 - [A home shard's former voters served beside its revival](bug-superseded-home-shard-serves.md)
 - [A provider was synced before it had read its store](bug-sync-precedes-stored-edits.md)
@@ -345,14 +367,16 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A terminal error of getToken was ignored at a refresh](bug-terminal-token-error-ignored.md)
 - [After a third revival, a returned newer document erased a serving older one](bug-third-revival-erases-serving-document.md)
 - [`remove --lost` removed a running node whose certificate was rejected](bug-tls-rejected-node-removed-as-lost.md)
-- [Admitted transfers overfilled a node (partly open)](bug-transfers-overfill-node.md)
+- [Admitted transfers overfilled a node](bug-transfers-overfill-node.md)
 - [A block that failed one read was quarantined](bug-transient-read-error-quarantines.md)
 - [A trimmed window acknowledged other bytes](bug-trimmed-window-acks-other-bytes.md)
 - [The TypeScript library took already_applied as proof for other bytes](bug-typescript-already-applied-without-proof.md)
 - [The TypeScript library reported an applied edit as refused](bug-typescript-applied-edit-reported-refused.md)
+- [A node with an unconfirmed clock ended a y-websocket client that had a valid token](bug-unconfirmed-clock-ends-y-websocket.md)
 - [An undo turned a saved emoji into U+FFFD](bug-undo-corrupts-saved-emoji.md)
 - [A change that Yjs cannot encode ended the process](bug-unencodable-yjs-change.md)
 - [On a nearly full disk, a few small deleted documents kept their edits](bug-unpatchable-block.md)
+- [An unregistered replica blocks its node's drain](bug-unregistered-replica-blocks-drain.md)
 - [A closed y-websocket connection held an update outside the memory budget](bug-unreserved-held-yjs-update.md)
 - [An unused claim made a token invalid](bug-unused-claims.md)
 - [Queued native requests took a node's memory budget](bug-waiting-requests-take-memory.md)

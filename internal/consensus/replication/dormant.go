@@ -3,6 +3,7 @@ package replication
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
@@ -22,19 +23,23 @@ func (e *Engine) Prepare(group *wire.KeyedRecord) error {
 		return fmt.Errorf("node %q knows a started group for the key", e.env.Self.Name)
 	}
 	dormantKey := makeDormantKey(group.Key, group.Record.Configuration.GroupId)
-	e.isDormant[string(dormantKey)] = true
+	e.recordDormant(group)
 	e.env.Disk.Set(dormantKey, disk.Encode(group))
 	return nil
 }
 
-// CountDormant returns the number of dormant replicas.
-func (e *Engine) CountDormant() int { return len(e.isDormant) }
+// CountDormant returns the number of keys with a dormant replica. A node starts at most one for each key.
+func (e *Engine) CountDormant() int { return len(e.dormantGroupIDs) }
+
+func (e *Engine) recordDormant(group *wire.KeyedRecord) {
+	e.dormantGroupIDs[group.Key] = append(e.dormantGroupIDs[group.Key], group.Record.Configuration.GroupId)
+}
 
 func (e *Engine) loadDormantKeys() {
-	e.isDormant = map[string]bool{}
+	e.dormantGroupIDs = map[string][]uint64{}
 	start, end := disk.TableDormant.Bounds()
-	e.env.Disk.Scan(start, end, func(key, _ []byte) bool {
-		e.isDormant[string(key)] = true
+	e.env.Disk.Scan(start, end, func(_, value []byte) bool {
+		e.recordDormant(disk.Decode[wire.KeyedRecord](value))
 		return true
 	})
 }
@@ -53,7 +58,10 @@ func (e *Engine) ListDormant(limit int) []*wire.KeyedRecord {
 // DeleteDormant deletes a dormant replica of a group that the arbiter has ruled out.
 func (e *Engine) DeleteDormant(key string, groupID uint64) {
 	dormantKey := makeDormantKey(key, groupID)
-	delete(e.isDormant, string(dormantKey))
+	e.dormantGroupIDs[key] = slices.DeleteFunc(e.dormantGroupIDs[key], func(id uint64) bool { return id == groupID })
+	if len(e.dormantGroupIDs[key]) == 0 {
+		delete(e.dormantGroupIDs, key)
+	}
 	e.env.Disk.Delete(dormantKey)
 }
 

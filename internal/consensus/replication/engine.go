@@ -95,8 +95,8 @@ type Engine struct {
 	loaded []*Replica
 	states stateCache
 	tails  *tailCache
-	// isDormant holds the keys of disk.TableDormant.
-	isDormant map[string]bool
+	// dormantGroupIDs has the groups of the dormant replicas by key.
+	dormantGroupIDs map[string][]uint64
 	// flushQueue holds the replicas with work for the end of the turn.
 	flushQueue []*Replica
 	// outbox serves the steps of all replicas, so it stays in the processor's cache.

@@ -122,3 +122,22 @@ func TestConcurrentCreationsStayWithinMaxReplicas(t *testing.T) {
 	require.Equal(t, 20*spareCount, createdCount)
 	require.Equal(t, c.maxReplicas, getFabric(node).Engine().Statistics().StoredReplicas)
 }
+
+func TestAbandonedCreationsOfOneIDCountOnceTowardMaxReplicas(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	node, record := c.listHolders()[0], c.locateRecord(0)
+	engine, key := getFabric(node).Engine(), location.DocumentKey("retried")
+	node.Do(func() {
+		for groupID := range uint64(3) {
+			group := &wire.KeyedRecord{Key: key, Record: record.CloneVT()}
+			group.Record.Configuration.GroupId = groupID
+			require.NoError(t, engine.Prepare(group))
+		}
+		for groupID := range uint64(3) {
+			require.Equal(t, 1, engine.CountDormant())
+			engine.DeleteDormant(key, groupID)
+		}
+		require.Zero(t, engine.CountDormant())
+	})
+}
