@@ -28,14 +28,14 @@ The shard also took every restore for the replacement of a lost group. A restore
 - A restore lists the lost groups in `replaced_group_ids`, and replaces only their registrations.
 - A regained tombstone is tentative. It yields as a live group does, and so does a restored group that does not name the serving one.
 - `permitsErasure` requires a record to name the replica's group, as its own or as a replaced one. The exception is a replica that cannot have served since the record's generation was issued:
-  its node knows of no later revival, or knew of none at its start and has not recovered the replica since. Any other replica is kept as unregistered.
+  its node knows of no later revival, or [knew of none](bug-restarted-node-keeps-deleted-id.md) at the end of the last boot that recovered the replica. Any other replica is kept as unregistered.
   The exception keeps two documented results: a deletion erases every group of its ID, and a document that is created again erases the one whose disks were away.
 
-**Cost.** 8 bytes in the record for each restore of a lost document. More replicas are kept, and [block a drain](bug-unregistered-replica-blocks-drain.md): those whose node restarts between learning of a revival
-and reading the shard, and unregistered ones whose node was down from before the ID's deletion until after another revival. A deletion that a revival missed does not apply to an older document that has served since.
+**Cost.** 8 bytes in the record for each restore of a lost document. More replicas are kept, and [block a drain](bug-unregistered-replica-blocks-drain.md): those that were active when their node learned of a revival, if it restarts
+before reading the shard, and unregistered ones whose node was down from before the ID's deletion until after another revival. A deletion that a revival missed does not apply to an older document that has served since.
 
 **Still open.** If all of the serving document's nodes also restart before they reach the revived shard, nothing proves that it has served. Its replicas are kept, but the ID has the tombstone or the newer group,
-and no command registers the older one. A fix needs a stored mark in each replica that serves after a revival, and was not tried. A restore by 6312968 names no group, so it still replaces the registration of any lower generation.
+and no command registers the older one. A fix needs a stored mark in each replica that serves after a revival, and was not tried. A restore by 6312968 [names no group](bug-earlier-restore-names-no-group.md), so it still replaces the registration of any lower generation.
 
 **Tests.** `TestReturnedTombstoneOrRestoreDoesNotEraseAServingDocument`, `TestReturnedTombstoneOrRestoreDoesNotReplaceARegisteredDocument` and
 `TestReturnedTombstoneOrRestoreDoesNotEraseARestartedDocument` fail without the fix. The last one's read is expected to fail.

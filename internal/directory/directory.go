@@ -28,8 +28,8 @@ type Directory struct {
 	isQueued     map[*replication.Replica]bool
 	// isDeferred holds the replicas whose publication is a deferred step.
 	isDeferred map[*replication.Replica]bool
-	// revivalsAtBoot holds the revival entries that the disk had at the start of this boot, by their keys.
-	revivalsAtBoot map[string]*wire.ClusterEntry
+
+	revivalHistory *revivalHistory
 }
 
 // New returns a directory, which soon resolves the dormant replicas that the store holds.
@@ -39,11 +39,9 @@ func New(
 	d := &Directory{
 		env: env, links: links, engine: engine, router: router, chooseMembers: chooseMembers,
 		publications: map[string]*publication{}, isQueued: map[*replication.Replica]bool{},
-		isDeferred: map[*replication.Replica]bool{}, revivalsAtBoot: map[string]*wire.ClusterEntry{},
+		isDeferred: map[*replication.Replica]bool{}, revivalHistory: loadRevivalHistory(env, links.State().ListEntries(RevivalKeyPrefix)),
 	}
-	for _, revival := range links.State().ListEntries(RevivalKeyPrefix) {
-		d.revivalsAtBoot[revival.Key] = revival
-	}
+	links.SubscribeState(d.revivalHistory.recordRevivals)
 	d.dormantTimer = env.Clock.AfterFunc(0, d.reviewDormant)
 	return d
 }

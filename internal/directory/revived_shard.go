@@ -58,16 +58,15 @@ func getIssuedGeneration(configuration *wire.Configuration) uint64 {
 }
 
 // MayHaveServedAfter reports whether this node's replica of key may have served after a revival of the home shard that followed
-// the generation of other. A node stores a revival before the revived shard answers it, so a replica that
-// isInactiveSinceBoot has served after none that the node has learned of in this boot.
-func (d *Directory) MayHaveServedAfter(key string, other *wire.Configuration, isInactiveSinceBoot bool) bool {
+// the generation of other. A node stores a revival before the revived shard answers it, so the replica has served after
+// none that the node learned of after the boot activeBootID, which is 0 for an unknown earlier boot.
+func (d *Directory) MayHaveServedAfter(key string, other *wire.Configuration, activeBootID uint64) bool {
 	if !d.HasRevivedHomeShard(key) {
 		return false
 	}
 	revival := d.findRevival(key)
-	if isInactiveSinceBoot {
-		// A missing entry counts as version 0, because an earlier release may have stored none.
-		revival = d.revivalsAtBoot[revival.Key]
+	if activeBootID != d.env.BootID {
+		return getIssuedGeneration(other) < d.revivalHistory.getMinGenerationAfterBoot(revival.Key, activeBootID)
 	}
 	return getIssuedGeneration(other) < computeMinGeneration(revival)
 }

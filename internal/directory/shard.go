@@ -231,8 +231,8 @@ func (s *Shard) replacesTentative(update *wire.KeyedRecord, registered *wire.Rec
 // isRestoreOf reports whether a restore has replaced the group of lost with that of record. A restore into a free ID has replaced none.
 func isRestoreOf(record, lost *wire.Record) bool {
 	restored := record.Configuration
-	if len(restored.ReplacedGroupIds) == 0 && restored.Generation < firstReleaseGeneration {
-		// Release 6312968 did not name the lost group.
+	if restored.Generation < firstReleaseGeneration {
+		// Release 6312968 did not name the lost group, so a later restore of its replacement does not name it either.
 		return restored.CreatedByRestore && restored.Generation > lost.Configuration.Generation
 	}
 	return location.HasReplacedGroup(restored, lost.Configuration)

@@ -69,7 +69,7 @@ type Handler interface {
 	// RegisterSuspendedGroup is ReadHomeShard, but first registers record, which may be nil, in place of an older group's tombstone.
 	RegisterSuspendedGroup(key string, record *wire.Record, done func(*wire.Record, *wire.Error))
 	// MayHaveServedAfter reports whether the node's replica of key may have served after a revival of its home shard that followed other.
-	MayHaveServedAfter(key string, other *wire.Configuration, isInactiveSinceBoot bool) bool
+	MayHaveServedAfter(key string, other *wire.Configuration, activeBootID uint64) bool
 }
 
 // Statistics counts a node's replicas and elections.

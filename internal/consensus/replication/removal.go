@@ -49,7 +49,7 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	if state == nil {
 		e.replaceSupersededPointer(key, record)
 	}
-	if state == nil || !e.permitsErasure(key, configuration, state, e.IsRecovering(state)) {
+	if state == nil || !e.permitsErasure(key, configuration, state, state.RecoveredBootId) {
 		return false
 	}
 	if configuration.Deleted && configuration.GroupId == state.Record.Configuration.GroupId {
@@ -72,11 +72,11 @@ func (e *Engine) replaceSupersededPointer(key string, record *wire.Record) {
 
 // permitsErasure reports whether the committed configuration proves that the replica with state is obsolete. The higher generation
 // of another group does not, if a revival of the home shard may have lost that group and the replica may have served since.
-// isInactiveSinceBoot says that the replica has not recovered in this boot.
-func (e *Engine) permitsErasure(key string, configuration *wire.Configuration, state *wire.ReplicaState, isInactiveSinceBoot bool) bool {
+// activeBootID is the last boot in which the replica may have served, or 0 for an unknown earlier one.
+func (e *Engine) permitsErasure(key string, configuration *wire.Configuration, state *wire.ReplicaState, activeBootID uint64) bool {
 	own := state.Record.Configuration
 	return excludesReplica(configuration, state) && (configuration.GroupId == own.GroupId || location.HasReplacedGroup(configuration, own) ||
-		!e.handler.MayHaveServedAfter(key, configuration, isInactiveSinceBoot))
+		!e.handler.MayHaveServedAfter(key, configuration, activeBootID))
 }
 
 // excludesReplica is false for a configuration of an earlier generation, whose deletion or removal a revival has superseded.

@@ -55,7 +55,7 @@ func (u *unregisteredReplicas) trackReplica(key string, state *wire.ReplicaState
 func (e *Engine) hasConflictingReplica(key string, record *wire.Record) bool {
 	state := e.FindState(key)
 	return state != nil && state.Record.Configuration.GroupId != record.Configuration.GroupId &&
-		!e.permitsErasure(key, record.Configuration, state, e.IsRecovering(state))
+		!e.permitsErasure(key, record.Configuration, state, state.RecoveredBootId)
 }
 
 // SuspendUnregistered takes the replica of key out of the catalog and keeps its data, if it belongs to groupID and registered
@@ -170,7 +170,7 @@ func (u *unregisteredReplicas) removeState(key string, state *wire.ReplicaState)
 // group erases none, because an operator who revives or restores that group has not chosen to discard this one.
 func (u *unregisteredReplicas) eraseExcluded(key string, record *wire.Record) {
 	for _, state := range u.states[key] {
-		if configuration := record.GetConfiguration(); u.engine.permitsErasure(key, configuration, state, false) &&
+		if configuration := record.GetConfiguration(); u.engine.permitsErasure(key, configuration, state, u.engine.env.BootID) &&
 			(configuration.Deleted || configuration.GroupId == state.Record.Configuration.GroupId) {
 			u.removeState(key, state)
 			u.engine.env.Disk.EraseRange(storageID(state.StorageId).getBounds())

@@ -199,8 +199,8 @@ func (w wiring) RegisterSuspendedGroup(key string, record *wire.Record, done fun
 }
 
 // MayHaveServedAfter implements replication.Handler.
-func (w wiring) MayHaveServedAfter(key string, other *wire.Configuration, isInactiveSinceBoot bool) bool {
-	return w.directory.MayHaveServedAfter(key, other, isInactiveSinceBoot)
+func (w wiring) MayHaveServedAfter(key string, other *wire.Configuration, activeBootID uint64) bool {
+	return w.directory.MayHaveServedAfter(key, other, activeBootID)
 }
 
 func (w wiring) wrapRegistrationCallback(key string, done func(*wire.Record, *wire.Error)) func(*wire.Record, *wire.Error) {

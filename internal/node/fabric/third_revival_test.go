@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
@@ -100,4 +101,64 @@ func TestReturnedTombstoneOrRestoreDoesNotReplaceARegisteredDocument(t *testing.
 		c.restartAllNodes()
 		c.requireEditsAtAllNodes("old", "second")
 	})
+}
+
+// deleteBeforeRevival deletes the document, and revives its home shard from a survivor that has the tombstone.
+func (c *cluster) deleteBeforeRevival(siteIndex int) {
+	require.Nil(c.t, c.submitRequest(siteIndex, newDeleteRequest()).Error)
+	c.RunFor(time.Minute)
+	c.prepareShardRollback()()
+	c.reviveHomeShard()
+	c.RunFor(time.Minute)
+}
+
+// journal/bug-restarted-node-keeps-deleted-id.md
+func TestReplicaOfADeletedIDIsErasedAfterRestartsWithoutItsHomeShard(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	older := c.missCreation(areas[0], "old")
+	c.appendEdits(areas[1], 1, "new")
+	c.deleteBeforeRevival(areas[1])
+
+	key, node := location.DocumentKey(documentID), older.nodes[0]
+	shardHolders := c.listShardHolders(location.HomeShardKey(key))
+	for _, holder := range shardHolders {
+		holder.Crash()
+	}
+	node.Crash()
+	older.mountDisks(1)
+	require.True(t, getFabric(node).Maintenance().Directory.HasRevivedHomeShard(key))
+	for range 2 {
+		c.syncDisks(older.nodes[:1])
+		node.Crash()
+		node.Start()
+		c.RunFor(10 * time.Second)
+	}
+	require.Contains(t, listNames(c.listHolders()), node.Self.Name)
+	for _, holder := range shardHolders {
+		holder.Start()
+	}
+	c.RunFor(time.Minute)
+	require.Empty(t, listNames(c.listUnregisteredHolders()))
+	c.requireDeletedAtAllNodes()
+}
+
+func TestUnregisteredReplicaIsErasedAfterItsNodeMissedADeletionAndARevival(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas := c.listAreasWithoutShard()
+	older, newer := c.missCreation(areas[0], "old"), c.missCreation(areas[1], "new")
+	older.mountDisks(3)
+	newer.mountDisks(3)
+	node := c.listUnregisteredHolders()[0]
+	c.syncDisks([]*world.Node{node})
+	node.Crash()
+	c.deleteBeforeRevival(areas[0])
+	node.Start()
+	c.RunFor(time.Minute)
+
+	var symptom error
+	if names := listNames(c.listUnregisteredHolders()); len(names) > 0 {
+		symptom = fmt.Errorf("%v keep a replica of the deleted ID", names)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
