@@ -9,7 +9,7 @@
 **Fix.** Only changes count. An unloaded instance that has failed is dropped once [a later one has saved its changes](bug-reloaded-subdocument-lacks-edits.md), or if its document is deleted and it has no later instance.
 Otherwise it stays an error, because its changes are not saved.
 
-A second model tester showed that stored edits then went unreported if the refusal came first. They now count once the store has answered.
+A second model tester showed that stored edits then went unreported if the refusal came first. They now count once the store has answered, unless they are known to be another user's.
 A subdocument that one update adds and removes kept its error too, and is no longer opened.
 
 **Cost.** After a refusal, `isSaved` can be true until the store has answered.

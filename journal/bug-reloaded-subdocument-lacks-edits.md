@@ -8,7 +8,7 @@ that then created its missing body overwrote the draft in 8. Offline, it showed 
 **Cause.** The unloaded instance keeps its session and its queue in the store until it is saved. The new instance could therefore get those edits from neither.
 
 **Fix.** The new instance takes the unsaved updates of each earlier one as it takes a stored queue, and then accepts only their author's tokens.
-The earlier one keeps sending, also after `connect`. Waiting for it instead would never end offline, or after a refusal.
+The earlier one keeps sending. After `connect` it is resumed, as its author, only without a store, because that stored all of its content again. Waiting for it instead would never end offline, or after a refusal.
 
 The first version copied the whole earlier `Y.Doc`. A second model tester showed that the next keystroke then stored all of it, which lost that keystroke at a quota or an unload.
 It also copied objects that the application had modified, kept every viewed instance, and showed a refused draft to the next user.

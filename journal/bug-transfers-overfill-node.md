@@ -41,3 +41,6 @@ may take 1/32 of the spare space between two measurements, whatever is reserved.
 Documents above 64 KiB may wait for a large import, and for 30 s more.
 
 **Tests.** `TestRefusedSizeAffectsNoOtherDocument`, `TestDocumentThatDoesNotFitTwiceIsRepaired` and `TestLargeImportLeavesBoundedSpaceForSmallStates`.
+
+Another model tester showed that a move then failed although another node of its site had space. Moves and returns now skip the refusing node too
+(`TestMoveUsesAnotherNodeOfItsSiteAfterARefusedSize`).

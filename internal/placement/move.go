@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -76,7 +77,15 @@ func (p *Placer) MoveToSite(replica *replication.Replica, siteName string, isFen
 		case !site.CanHost():
 			done(fmt.Errorf("every node of site %q is down, draining or full", siteName))
 		default:
-			p.migrator.Move(replica, p.buildOperatorPlan(replica, site), done)
+			plan := p.buildOperatorPlan(replica, site)
+			owner := plan.Voters[0]
+			p.migrator.Move(replica, plan, func(err error) {
+				if err != nil && p.migrator.HasRefusedSize(replica.Key(), owner) && p.FindHost(replica.Key(), site) != nil {
+					p.MoveToSite(replica, siteName, isFenced, done)
+				} else {
+					done(err)
+				}
+			})
 		}
 	})
 }
@@ -90,7 +99,8 @@ func (p *Placer) buildOperatorPlan(replica *replication.Replica, target *overlay
 }
 
 func (t *tracker) buildPlan(target *overlay.Site, reason wire.MoveReason) migration.Plan {
-	owner := t.placer.overlay.HostPeer(target, location.Position(t.replica.Key())).Node()
+	key := t.replica.Key()
+	owner := cmp.Or(t.placer.FindHost(key, target), t.placer.overlay.HostPeer(target, location.Position(key))).Node()
 	// Only repair changes the number of voters, because the nodes' own settings may differ.
 	voterCount := max(location.MinVoterCount, location.CountVoters(t.replica.Configuration()))
 	return migration.Plan{Voters: []*wire.Node{owner}, FollowerCount: voterCount - 1, History: t.encodeHistory(target, reason)}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
@@ -24,11 +25,15 @@ func (p *Placer) removeStoppingSites(key string, sites []*overlay.Site) []*overl
 	return slices.DeleteFunc(sites, func(site *overlay.Site) bool { return site.IsHostStopping(position) })
 }
 
+// FindHost returns the node of site that takes a replica of key, or nil. The nodes of holders may be full.
+func (p *Placer) FindHost(key string, site *overlay.Site, holders ...*wire.Member) *link.Peer {
+	hasRefusedSize := func(node *wire.Node) bool { return p.migrator.HasRefusedSize(key, node) }
+	return p.overlay.FindHostPeer(site, location.Position(key), hasRefusedSize, holders)
+}
+
 // ChooseNodes extends chosen to count nodes in different failure domains, from the first of sites
 // that can host key. It returns fewer if too few can. The nodes of holders may be full.
 func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.Node, count int, holders ...*wire.Member) []*wire.Node {
-	position := location.Position(key)
-	hasRefusedSize := func(node *wire.Node) bool { return p.migrator.HasRefusedSize(key, node) }
 	for _, site := range sites {
 		if len(chosen) >= count {
 			break
@@ -36,7 +41,7 @@ func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.N
 		if slices.ContainsFunc(chosen, func(node *wire.Node) bool { return node.FailureDomain == site.FailureDomain() }) {
 			continue
 		}
-		if peer := p.overlay.FindHostPeer(site, position, hasRefusedSize, holders); peer != nil && peer.Node().FailureDomain == site.FailureDomain() {
+		if peer := p.FindHost(key, site, holders...); peer != nil && peer.Node().FailureDomain == site.FailureDomain() {
 			chosen = append(chosen, peer.Node())
 		}
 	}

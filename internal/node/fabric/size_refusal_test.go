@@ -2,6 +2,7 @@ package fabric_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -44,4 +45,16 @@ func TestRefusedSizeAffectsNoOtherDocument(t *testing.T) {
 func TestDocumentThatDoesNotFitTwiceIsRepaired(t *testing.T) {
 	c, _, isRepaired := startLargeRepair(t, largeDocumentBytes*7/4)
 	require.True(t, c.RunUntil(3*time.Minute, isRepaired))
+}
+
+func TestMoveUsesAnotherNodeOfItsSiteAfterARefusedSize(t *testing.T) {
+	for nodeIndex := range nodesPerSite {
+		t.Run(strconv.Itoa(nodeIndex), func(t *testing.T) {
+			c, _ := startTransferCluster(t, 1<<20, 4, largeDocumentBytes/4)
+			node := c.getSiteNodes(targetSiteIndex)[nodeIndex]
+			node.Do(func() { getFabric(node).SetSpareDiskBytes(largeDocumentBytes / 2) })
+			c.moveDocument(targetSiteIndex)
+			require.NotContains(t, c.listHolders(), node)
+		})
+	}
 }

@@ -150,7 +150,10 @@ export class Persistence {
       await this.sendQueues([...claimedQueues], signal);
     } catch (error) {
       if (!signal.aborted) throw error;
-      this.hasUnreadQueues = this.isBlocking && claimedQueues.size > 0;
+      const { subject } = this.writer.metadata;
+      const mayBeOwn = ({ metadata }: ClaimedQueue) =>
+        subject === undefined || canSendEdits(subject, metadata?.subject);
+      this.hasUnreadQueues = this.isBlocking && [...claimedQueues].some(mayBeOwn);
       if (this.hasUnreadQueues) this.listener.handleProgress();
     } finally {
       for (const { queue } of claimedQueues) queue.release();

@@ -1,8 +1,8 @@
 /** Changes that Yjs reports late or never: in listeners, and in subdocuments that are unloaded. */
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import * as Y from "yjs";
 import { Deferred } from "../src/async.ts";
-import { BivaneError, type ClientOptions } from "../src/index.ts";
+import { BivaneError, type ClientOptions, type EditStore } from "../src/index.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { signToken } from "../../../web/testing/token-server.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
@@ -253,4 +253,70 @@ test("a subdocument that one update adds and removes is not opened", async () =>
   Y.applyUpdate(doc, Y.encodeStateAsUpdate(author));
   await Promise.all([provider.waitSynced(), provider.waitSaved()]);
   expect(tokenCount).toBe(0);
+});
+
+test("connect leaves the draft of an unloaded subdocument to the store", async () => {
+  const store = new FixedStore(getDocumentId(), []);
+  const { client, doc, provider } = await openParent(() => "", store);
+  const child = addChild(doc);
+  await provider.waitSaved();
+  client.setSites([]);
+  const createQueue = vi.spyOn(store as EditStore, "createQueue");
+  child.getText().insert(0, "draft");
+  child.destroy();
+  provider.disconnect();
+  provider.connect();
+  await new Promise(setImmediate);
+  expect(createQueue.mock.calls.filter(([id]) => id !== getDocumentId())).toHaveLength(0);
+});
+
+test("connect sends a refused draft without a store, but only as its author", async () => {
+  const signUserToken = (sub: string) => signToken({ sub, prefix: "", permissions: ["admin"] });
+  let nextToken = "";
+  const rootToken = await signUserToken("first");
+  const { doc, provider } = await openParent(() => nextToken || denyAccess(), undefined, rootToken);
+  addChild(doc).getText().insert(0, "draft");
+  getChild(doc).destroy();
+  for (const token of [await signUserToken("second"), rootToken]) {
+    await expect(provider.waitSaved()).rejects.toMatchObject({ code: "permission_denied" });
+    nextToken = token;
+    provider.disconnect();
+    provider.connect();
+  }
+  await provider.waitSaved();
+  expect(await readChildText()).toBe("draft");
+});
+
+test("a refused draft is saved by an instance that is unloaded at once", async () => {
+  let hasAccess = false;
+  const { doc, provider } = await openParent(() => (hasAccess ? "" : denyAccess()));
+  addChild(doc).getText().insert(0, "draft");
+  await expect(provider.waitSaved()).rejects.toMatchObject({ code: "permission_denied" });
+  getChild(doc).destroy();
+  hasAccess = true;
+  getChild(doc).load();
+  await getChild(doc).whenLoaded;
+  getChild(doc).destroy();
+  await expect.poll(() => provider.state).toMatchObject({ isSaved: true, error: undefined });
+});
+
+test("another user's stored edits make a refused subdocument no error", async () => {
+  const store = new FixedStore(getDocumentId(), [[encodeText("draft", 1)]], { subject: "first" });
+  const client = createClient({
+    sites: selectSite(getCluster()),
+    store,
+    subject: "second",
+    getToken: (id) =>
+      id === getDocumentId()
+        ? signToken({ sub: "second", prefix: "", permissions: ["admin"] })
+        : denyAccess(),
+  });
+  const provider = new YjsProvider(client, getDocumentId(), new Y.Doc());
+  onTestFinished(provider.destroy);
+  const refused = new Promise((resolve) => provider.on("warning", resolve));
+  const claimed = store.claimQueues();
+  store.claimQueues = () => refused.then(() => claimed);
+  addChild(provider.doc);
+  await provider.waitSaved();
+  expect(provider.state.error).toBeUndefined();
 });

@@ -101,7 +101,11 @@ export class Subdocument {
     );
   }
 
-  private get author(): string | undefined {
+  get hasStore(): boolean {
+    return !!this.sync?.session.persistence;
+  }
+
+  get author(): string | undefined {
     return this.sync?.session.subject ?? (this.failure && this.context.rootSession.subject);
   }
 
@@ -109,7 +113,7 @@ export class Subdocument {
     this.sync?.destroy();
     const predecessors = [...this.unloadedInstances].filter((other) => this.canInherit(other));
     // Their changes must not be sent with another user's token.
-    const subject = predecessors.map(({ author }) => author).find(Boolean);
+    const subject = this.context.subject ?? predecessors.map(({ author }) => author).find(Boolean);
     const context = { ...this.context, subject };
     try {
       this.sync = new DocumentSync(context, this.documentId, this.doc, this.handleSyncChange);

@@ -20,10 +20,10 @@ export class Subdocuments {
     this.watchDocument(root);
   }
 
-  /** Sends the changes of the unloaded subdocuments that the closed `previous` has left unsaved. */
+  /** Sends the changes of the unloaded subdocuments that the closed `previous` has left unsaved, and in no store. */
   resumeUnloaded(previous: Subdocuments): void {
-    for (const { doc, failure } of previous.unloadedChildren) {
-      if (!failure && !this.children.has(doc)) this.addUnloadedChild(doc);
+    for (const { doc, hasStore, author } of previous.unloadedChildren) {
+      if (!hasStore && !this.children.has(doc)) this.addUnloadedChild(doc, author);
     }
   }
 
@@ -70,13 +70,13 @@ export class Subdocuments {
     this.handleChange();
   };
 
-  private addChild(doc: Y.Doc, isLoaded: boolean): void {
+  private addChild(doc: Y.Doc, isLoaded: boolean, subject?: string): void {
     // Yjs accepts a destroyed instance again, which has lost its listeners.
     if (this.children.get(doc)?.isUnloaded) this.removeChild(this.children.get(doc)!);
     if (!this.children.has(doc)) {
       const documentId = `${this.rootDocumentId}/${doc.guid}`;
       const child: Subdocument = new Subdocument(
-        this.context,
+        { ...this.context, subject },
         documentId,
         doc,
         this.unloadedChildren,
@@ -97,8 +97,8 @@ export class Subdocuments {
     this.updateChild(child);
   }
 
-  private addUnloadedChild(doc: Y.Doc): void {
-    this.addChild(doc, true);
+  private addUnloadedChild(doc: Y.Doc, subject?: string): void {
+    this.addChild(doc, true, subject);
     this.children.get(doc)!.handleUnload();
   }
 
@@ -125,7 +125,10 @@ export class Subdocuments {
   private isFinished(child: Subdocument): boolean {
     if (child.state.isSaved || this.context.readOnly || this.isObsolete(child)) return true;
     // One instance suffices to wait for the stored edits.
-    return !child.hasOwnChanges && this.listUnloadedInstances(child).length > 0;
+    return (
+      !child.hasOwnChanges &&
+      this.listUnloadedInstances(child).some(({ failure }) => !failure || child.failure)
+    );
   }
 
   private updateChild(child: Subdocument): void {
