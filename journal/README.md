@@ -178,6 +178,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Three `bivane doc` commands did something other than what they reported](bug-doc-command-reports.md)
 - [Limits that were documented after a failing run (open)](bug-documented-limits.md)
 - [The wait for a drain never ended while replicas could not move](bug-drain-waits-for-ever.md)
+- [A restore by 6312968 does not name the group that it replaced](bug-earlier-restore-names-no-group.md)
 - [An edit from a pagehide listener that was older than the client was lost](bug-early-pagehide-listener.md)
 - [An edit after an unpaired high surrogate damaged the next character (partly open)](bug-edit-after-unpaired-surrogate.md)
 - [An edit submitted while the page unloaded was lost](bug-edit-at-unload.md)
@@ -305,6 +306,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A deferral or a transfer restarted the deadline of a read](bug-restarted-deadline.md)
 - [An import that a late chunk had restarted could lack edits](bug-restarted-import-has-a-gap.md)
 - [A newer document whose nodes restart before a second revival loses its ID](bug-restarted-newer-document-loses-id.md)
+- [A restarted node kept the content of a deleted ID](bug-restarted-node-keeps-deleted-id.md)
 - [A site that stopped during a restore failed all its remaining documents](bug-restore-fails-at-stopped-site.md)
 - [A restore into an empty document kept its history](bug-restore-into-empty-document.md)
 - [A repeated restore reported a changed document as verified](bug-restore-verifies-other-content.md)

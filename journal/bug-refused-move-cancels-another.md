@@ -6,9 +6,12 @@
 
 **Cause.** The owner abandoned the first move before it asked the second target for a reservation.
 
-**Fix.** The target and its followers must admit the replica first. If the move fails after it has interrupted another,
-the owner answers with the retryable `unavailable`. The HTTP reference no longer says that a move never cancels another.
+**Fix.** If a move fails after it has interrupted another, the owner answers with the retryable `unavailable`, which does not say that nothing has changed.
+The HTTP reference no longer says that a move never cancels another.
 
-**Test.** `TestMoveThatItsTargetRefusesPreemptsNoMove`. No test covers a refusal between the two reservations.
+**Attempt.** A build also reserved the second target before it interrupted the first move. A second model tester showed that such a reservation could outlast its request and
+undo a later move, and that a target with a long queue never interrupted any. It was undone.
 
-**Cost.** An interrupting move reserves twice. One that its target refuses gets `unavailable` until the first move has ended.
+**Test.** `TestMoveThatHasPreemptedAnotherGetsNoTerminalError`.
+
+**Cost.** The interrupted move does not resume by itself.

@@ -32,7 +32,7 @@ func (p *Placer) OfferOwnership(key string, owner *link.Peer) {
 	}
 }
 
-// CancelOtherMove abandons a slow move that delays an operator's move to siteName, unless that would be refused. It always
+// CancelOtherMove abandons a slow move that delays an operator's move to siteName, unless that site cannot host it. It always
 // calls done, with whether it has abandoned a move.
 func (p *Placer) CancelOtherMove(replica *replication.Replica, siteName string, isFenced func() bool, done func(hasCancelled bool)) {
 	canCancel := func() bool {
@@ -51,18 +51,7 @@ func (p *Placer) CancelOtherMove(replica *replication.Replica, siteName string, 
 			// No move records the hold in the history, and the editors would restart the abandoned one.
 			t.heldUntil = p.env.Clock.Now() + operatorHold
 		}
-		cancelMove := func(isAdmitted bool) {
-			if isAdmitted && canCancel() {
-				p.migrator.ReplaceMove(replica, admission.Move, func() { done(true) })
-			} else {
-				done(false)
-			}
-		}
-		if siteName == p.env.Self.Site {
-			cancelMove(true)
-		} else {
-			p.migrator.ProbeReplacement(replica, p.buildOperatorPlan(replica, site), cancelMove)
-		}
+		p.migrator.ReplaceMove(replica, admission.Move, func() { done(true) })
 	})
 }
 

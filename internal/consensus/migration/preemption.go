@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -65,21 +64,6 @@ func (m *Migrator) ReplaceMove(replica *replication.Replica, class admission.Cla
 	counts[class]++
 	m.replacementCounts[replica] = counts
 	m.PreemptMove(replica, done)
-}
-
-// ProbeReplacement reserves the voters of plan while the node's own move of replica continues. done receives
-// whether they have admitted the replica, and the same move is still in progress.
-func (m *Migrator) ProbeReplacement(replica *replication.Replica, plan Plan, done func(isAdmitted bool)) {
-	own, request := m.moves[replica], m.newReserveRequest(replica, plan)
-	// A learner loses its replica with the move, so its node needs capacity for another.
-	request.Holders = slices.DeleteFunc(request.Holders, func(node *wire.Node) bool {
-		return !slices.ContainsFunc(replica.Configuration().Members, func(member *wire.Member) bool {
-			return member.Node.Name == node.Name && location.IsVoter(member)
-		})
-	})
-	m.Reserve(replica.Key(), plan.Voters, request, func(voters []*wire.Member, err error) {
-		done(err == nil && m.moves[replica] == own && !m.hasUnavailableLearner(replica, voters))
-	})
 }
 
 // ReplaceMoveByRepair is ReplaceMove for a repair to voters. After maxReplacementCount repairs have failed,

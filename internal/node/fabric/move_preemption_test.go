@@ -107,7 +107,7 @@ func TestRepeatedFencedOrInvalidMovePreemptsNoMove(t *testing.T) {
 	require.Zero(t, getFabric(owner).Statistics().Migration.FailedMoves)
 }
 
-func TestMoveThatItsTargetRefusesPreemptsNoMove(t *testing.T) {
+func TestMoveThatHasPreemptedAnotherGetsNoTerminalError(t *testing.T) {
 	const refusingSiteIndex = 3
 	c, _ := startTransferCluster(t, 64<<10, 3, 1<<20)
 	c.submitRequest(0, newFencedMove(targetSiteIndex, 0, false))
@@ -117,6 +117,7 @@ func TestMoveThatItsTargetRefusesPreemptsNoMove(t *testing.T) {
 	})
 	c.RunFor(15 * time.Second)
 	require.False(t, c.hasMoved())
-	require.NotNil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(refusingSiteIndex)}}}).Error)
-	require.True(t, c.RunUntil(3*time.Minute, c.hasMoved))
+	failure := c.submitRequest(0, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(refusingSiteIndex)}}}).Error
+	require.True(t, failure.IsRetryable(), "%v", failure)
+	require.Contains(t, failure.Message, "interrupted another")
 }
