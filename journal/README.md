@@ -172,6 +172,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A deletion from between disconnect and connect was not stored until the sync](bug-deletion-while-disconnected-not-stored.md)
 - [The demo showed a stopped cluster as live](bug-demo-of-stopped-cluster.md)
 - [A large edit and its digest counted as retries of each other](bug-digest-matches-large-edit.md)
+- [`disconnect` forgets the unsaved changes of an unloaded subdocument (open)](bug-disconnect-forgets-unloaded-subdocument.md)
 - [The runbook for original disks lost quorums, and then edits](bug-disks-return-after-revival.md)
 - [A distant site could rarely read a Yjs document in which a job replaced values](bug-distant-yjs-reader-starves.md)
 - [A divided Yjs update showed half of a change](bug-divided-yjs-update.md)
@@ -313,6 +314,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A restore never ended if its node owned a large document of the file](bug-restore-waits-for-own-memory.md)
 - [A checkpoint that was resumed twice acknowledged edits that were never stored](bug-resumed-checkpoint.md)
 - [The retry of a large Yjs import got a terminal 413, although it was stored](bug-retried-yjs-import-refused.md)
+- [A displaced document does not return to its retained copy on a nearly low disk (open)](bug-return-ignores-retained-copy.md)
 - [Disks that returned after a revival gave a document two owners](bug-returned-disks-give-two-owners.md)
 - [Text in a reloaded subdocument was called saved and never stored](bug-reused-yjs-ids.md)
 - [A home shard was revived from a replica that repair had replaced](bug-revival-from-replaced-replica.md)

@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -57,4 +59,41 @@ func TestMoveUsesAnotherNodeOfItsSiteAfterARefusedSize(t *testing.T) {
 			require.NotContains(t, c.listHolders(), node)
 		})
 	}
+}
+
+// journal/bug-return-ignores-retained-copy.md
+func TestDocumentReturnsToItsRetainedCopyWithoutSpareDiskSpace(t *testing.T) {
+	c, survivors, isRepaired := startLargeRepair(t, 1<<30)
+	require.True(t, c.RunUntil(3*time.Minute, isRepaired))
+	c.RunFor(time.Minute)
+	home := c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *world.Node) bool { return !slices.Contains(survivors, node) })]
+	siteNodes := c.getSiteNodes(c.GetSiteIndex(home))
+	isAtHome := func() bool {
+		return slices.ContainsFunc(c.listRankedReplicas(), func(node *world.Node) bool { return slices.Contains(siteNodes, node) })
+	}
+	for _, node := range siteNodes {
+		if node != home {
+			node.Crash()
+		}
+	}
+	c.RunFor(2 * time.Minute)
+	require.False(t, isAtHome())
+	runWithSpareBytes := func(spareBytes int64) {
+		for _, node := range siteNodes {
+			node.Do(func() { getFabric(node).SetSpareDiskBytes(spareBytes) })
+		}
+		c.RunFor(5 * time.Minute)
+	}
+	for _, node := range siteNodes {
+		node.Start()
+	}
+	c.RunFor(time.Second)
+	runWithSpareBytes(largeDocumentBytes / 2)
+	var symptom error
+	if !isAtHome() {
+		symptom = errors.New("the home site has no voter 5 minutes after its return")
+	}
+	runWithSpareBytes(1 << 30)
+	require.True(t, isAtHome())
+	knownbug.ExpectFailure(t, symptom)
 }

@@ -57,7 +57,7 @@ export class Persistence {
 
   constructor(
     private readonly storedEdits: StoredEdits,
-    private readonly name: QueueName,
+    readonly name: QueueName,
     metadata: QueueMetadata,
     private readonly listener: PersistenceListener,
   ) {
@@ -94,6 +94,12 @@ export class Persistence {
   recordStateDigest(stateDigest: string, yjsClientId: number): void {
     this.writer.setMetadata("yjsClientId", yjsClientId);
     this.writer.setMetadata("stateDigest", stateDigest);
+  }
+
+  /** See QueueMetadata.adoptedClientIds. */
+  recordAdoption(clientId: string): void {
+    const { adoptedClientIds = [] } = this.writer.metadata;
+    this.writer.setMetadata("adoptedClientIds", [...adoptedClientIds, clientId]);
   }
 
   recordSubject(subject: string): void {
@@ -167,8 +173,7 @@ export class Persistence {
       const { clientId, edits, metadata } = claimed;
       const saved = this.listener.handleRestored({ clientId, edits }, metadata);
       if (saved) {
-        const { adoptedClientIds = [] } = this.writer.metadata;
-        this.writer.setMetadata("adoptedClientIds", [...adoptedClientIds, clientId]);
+        this.recordAdoption(clientId);
         adoptions.push(saved.then(() => this.deleteQueue(claimed, signal)));
       } else {
         unsentQueues.push(claimed);

@@ -77,3 +77,43 @@ test("the restored draft of an unloaded subdocument counts until it is saved", a
   await provider.waitSaved();
   expect(await readMovedText()).toBe("draft");
 });
+
+test("a nested draft survives a move of its parent in the transaction that adds both", async () => {
+  const { client, doc } = openEditor();
+  client.setSites([]);
+  doc.transact(() => {
+    const nested = getPages(addPage(doc, "first")).set("nested", new Y.Doc({ autoLoad: true }));
+    nested.getText().insert(0, "draft");
+    getPages(doc).delete("first");
+    addPage(doc, "moved");
+  });
+  await waitForTask();
+  expect(getPages(getPages(doc).get("moved")!).get("nested")!.getText().toJSON()).toBe("draft");
+});
+
+// journal/bug-disconnect-forgets-unloaded-subdocument.md
+test.fails("a provider reconnects after it has unloaded an unsaved subdocument", async () => {
+  const { client, doc, provider } = openEditor();
+  client.setSites([]);
+  const page = addPage(doc, "moved");
+  page.getText().insert(0, "draft");
+  page.destroy();
+  provider.disconnect();
+  provider.connect();
+  client.setSites(selectSite(getCluster()));
+  await provider.waitSaved();
+  expect(await readMovedText()).toBe("draft");
+});
+
+test("a subdocument that its own observer moves keeps that change", async () => {
+  const { client, doc } = openEditor();
+  client.setSites([]);
+  const text = addPage(doc, "first").getText();
+  text.observe(() => {
+    addPage(doc, "moved");
+    getPages(doc).delete("first");
+  });
+  text.insert(0, "draft");
+  await waitForTask();
+  expect(getPages(doc).get("moved")!.getText().toJSON()).toBe("draft");
+});

@@ -1,5 +1,5 @@
 /** Changes that Yjs reports late or never: in listeners, and in subdocuments that are unloaded. */
-import { expect, onTestFinished, test, vi } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import * as Y from "yjs";
 import { Deferred } from "../src/async.ts";
 import { BivaneError, type ClientOptions, type EditStore } from "../src/index.ts";
@@ -126,24 +126,32 @@ test("the changes of a refused subdocument are saved when it is loaded again wit
   expect(await readChildText()).toBe("draft");
 });
 
-test("a reloaded subdocument with unsaved changes refuses the next user's token", async () => {
-  let sub = "first";
-  const { client, doc, provider } = await openParent(() =>
-    signToken({ sub, prefix: "", permissions: ["admin"] }),
-  );
-  const child = addChild(doc);
-  await Promise.all([provider.waitSynced(), provider.waitSaved()]);
-  sub = "second";
-  client.setSites([]);
-  child.getText().insert(0, "draft");
-  child.destroy();
-  getChild(doc).load();
-  const codes: string[] = [];
-  provider.on("warning", ({ code }) => codes.push(code));
-  client.setSites(selectSite(getCluster()));
-  // The earlier instance still has the first user's token.
-  await expect.poll(() => codes).toContain("permission_denied");
-});
+test.each(["reloaded", "moved"])(
+  "a %s subdocument with unsaved changes refuses the next user's token",
+  async (mode) => {
+    let sub = "first";
+    const { client, doc, provider } = await openParent(() =>
+      signToken({ sub, prefix: "", permissions: ["admin"] }),
+    );
+    const child = addChild(doc);
+    await Promise.all([provider.waitSynced(), provider.waitSaved()]);
+    sub = "second";
+    client.setSites([]);
+    child.getText().insert(0, "draft");
+    if (mode === "reloaded") {
+      child.destroy();
+      getChild(doc).load();
+    } else {
+      doc.getMap("children").set("moved", new Y.Doc({ guid: "child" }));
+      doc.getMap("children").delete("child");
+    }
+    const codes: string[] = [];
+    provider.on("warning", ({ code }) => codes.push(code));
+    client.setSites(selectSite(getCluster()));
+    // The earlier instance still has the first user's token.
+    await expect.poll(() => codes).toContain("permission_denied");
+  },
+);
 
 test("the error of a deleted subdocument ends when it is removed", async () => {
   const { doc, provider } = openEditor();
@@ -159,7 +167,7 @@ test("the error of a deleted subdocument ends when it is removed", async () => {
   expect(provider.state.error).toBeUndefined();
 });
 
-test.each(["a move in one transaction", "a move of the instance", "an unload and a reconnect"])(
+test.each(["a move in one transaction", "a move of the instance"])(
   "a subdocument keeps its unsaved changes through %s",
   async (operation) => {
     const { client, doc, provider } = openEditor();
@@ -169,14 +177,9 @@ test.each(["a move in one transaction", "a move of the instance", "an unload and
     child.getText().insert(0, "draft");
     if (operation === "a move in one transaction") {
       addChild(doc);
-    } else if (operation === "a move of the instance") {
+    } else {
       doc.getMap("children").delete("child");
       doc.getMap("children").set("child", child);
-    } else {
-      child.destroy();
-      provider.disconnect();
-      provider.connect();
-      getChild(doc).load();
     }
     await expect.poll(() => getChild(doc).getText().toJSON()).toBe("draft");
     client.setSites(selectSite(getCluster()));
@@ -255,38 +258,6 @@ test("a subdocument that one update adds and removes is not opened", async () =>
   expect(tokenCount).toBe(0);
 });
 
-test("connect leaves the draft of an unloaded subdocument to the store", async () => {
-  const store = new FixedStore(getDocumentId(), []);
-  const { client, doc, provider } = await openParent(() => "", store);
-  const child = addChild(doc);
-  await provider.waitSaved();
-  client.setSites([]);
-  const createQueue = vi.spyOn(store as EditStore, "createQueue");
-  child.getText().insert(0, "draft");
-  child.destroy();
-  provider.disconnect();
-  provider.connect();
-  await new Promise(setImmediate);
-  expect(createQueue.mock.calls.filter(([id]) => id !== getDocumentId())).toHaveLength(0);
-});
-
-test("connect sends a refused draft without a store, but only as its author", async () => {
-  const signUserToken = (sub: string) => signToken({ sub, prefix: "", permissions: ["admin"] });
-  let nextToken = "";
-  const rootToken = await signUserToken("first");
-  const { doc, provider } = await openParent(() => nextToken || denyAccess(), undefined, rootToken);
-  addChild(doc).getText().insert(0, "draft");
-  getChild(doc).destroy();
-  for (const token of [await signUserToken("second"), rootToken]) {
-    await expect(provider.waitSaved()).rejects.toMatchObject({ code: "permission_denied" });
-    nextToken = token;
-    provider.disconnect();
-    provider.connect();
-  }
-  await provider.waitSaved();
-  expect(await readChildText()).toBe("draft");
-});
-
 test("a refused draft is saved by an instance that is unloaded at once", async () => {
   let hasAccess = false;
   const { doc, provider } = await openParent(() => (hasAccess ? "" : denyAccess()));
@@ -319,4 +290,24 @@ test("another user's stored edits make a refused subdocument no error", async ()
   addChild(provider.doc);
   await provider.waitSaved();
   expect(provider.state.error).toBeUndefined();
+});
+
+test("a reloaded subdocument's stored queue names the one that it continues", async () => {
+  const store: EditStore = new FixedStore(getDocumentId(), []);
+  const { client, doc, provider } = await openParent(() => "", store);
+  const adoptedIdsByQueue = new Map<string, string[] | undefined>();
+  const queue = store.createQueue("", "");
+  store.createQueue = (_, clientId) => ({
+    ...queue,
+    addEdits: (_edits, { adoptedClientIds }) =>
+      Promise.resolve(void adoptedIdsByQueue.set(clientId, adoptedClientIds)),
+  });
+  client.setSites([]);
+  addChild(doc).getText().insert(0, "first");
+  getChild(doc).destroy();
+  getChild(doc).getText().insert(0, "second");
+  await new Promise(setImmediate);
+  const [firstId] = adoptedIdsByQueue.keys();
+  expect([...adoptedIdsByQueue.values()]).toEqual([[], [firstId]]);
+  provider.destroy();
 });

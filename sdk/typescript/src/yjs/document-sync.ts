@@ -171,10 +171,14 @@ export class DocumentSync {
   }
 
   /** Takes the unsaved updates of `previous` as it takes a stored queue, and resolves when they are saved. */
-  async inheritUpdates({ tracker, session, doc }: DocumentSync): Promise<void> {
+  async inheritUpdates(previous: DocumentSync): Promise<void> {
+    const { tracker, session, doc } = previous;
+    previous.queueFinalChanges();
     const updates = tracker.listOwnUpdates().flatMap(({ data }) => parseUpdate(data) ?? []);
     if (updates.length === 0) return;
     const metadata = { historyId: session.historyId || undefined, yjsClientId: doc.clientID };
+    if (session.persistence)
+      this.session.persistence?.recordAdoption(session.persistence.name.clientId);
     this.scheduleRelease();
     await this.restored.addQueue(session.clientId, updates, metadata);
   }
@@ -205,11 +209,14 @@ export class DocumentSync {
     )
       return;
     this.recordAllChanges();
-    queueMicrotask(() => {
-      this.recordAllChanges();
-      this.queueTransactions();
-    });
+    queueMicrotask(() => this.queueFinalChanges());
   };
+
+  private queueFinalChanges(): void {
+    if (!this.newChanges) return;
+    this.recordAllChanges();
+    this.queueTransactions();
+  }
 
   private readonly recordTransaction = (transaction: Y.Transaction): void => {
     this.scheduleCleanupCheck();

@@ -85,7 +85,6 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     const context = { client, readOnly, origin: this, reportWarning };
     doc.off("update", this.recordUntrackedChange);
     const sync = new DocumentSync(context, documentId, doc, handleChange, this.hasLocalChanges);
-    const previous = this.binding?.subdocuments;
     this.binding = {
       sync,
       subdocuments: subdocuments
@@ -96,7 +95,6 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     sync.session.on("error", (error) => this.emit("error", error));
     this.phase = "open";
     this.hasUntrackedChanges = this.hasLocalChanges = false;
-    if (previous) this.binding.subdocuments!.resumeUnloaded(previous);
     queueMicrotask(handleChange);
   }
 

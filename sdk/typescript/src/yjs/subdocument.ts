@@ -76,6 +76,7 @@ export class Subdocument {
     if (!sync || !this.canInherit(predecessor) || this.predecessors.has(predecessor)) return;
     const [subject, author] = [sync.session.subject, predecessor.author];
     if (subject && author && subject !== author) return;
+    if (author) sync.session.subject ??= author;
     this.predecessors.add(predecessor);
     const adoptUpdates = () => {
       removeListener();
@@ -101,11 +102,7 @@ export class Subdocument {
     );
   }
 
-  get hasStore(): boolean {
-    return !!this.sync?.session.persistence;
-  }
-
-  get author(): string | undefined {
+  private get author(): string | undefined {
     return this.sync?.session.subject ?? (this.failure && this.context.rootSession.subject);
   }
 
@@ -113,7 +110,7 @@ export class Subdocument {
     this.sync?.destroy();
     const predecessors = [...this.unloadedInstances].filter((other) => this.canInherit(other));
     // Their changes must not be sent with another user's token.
-    const subject = this.context.subject ?? predecessors.map(({ author }) => author).find(Boolean);
+    const subject = predecessors.map(({ author }) => author).find(Boolean);
     const context = { ...this.context, subject };
     try {
       this.sync = new DocumentSync(context, this.documentId, this.doc, this.handleSyncChange);

@@ -20,13 +20,6 @@ export class Subdocuments {
     this.watchDocument(root);
   }
 
-  /** Sends the changes of the unloaded subdocuments that the closed `previous` has left unsaved, and in no store. */
-  resumeUnloaded(previous: Subdocuments): void {
-    for (const { doc, hasStore, author } of previous.unloadedChildren) {
-      if (!hasStore && !this.children.has(doc)) this.addUnloadedChild(doc, author);
-    }
-  }
-
   /** Returns the state of the root document and all subdocuments together. */
   mergeState(rootState: SessionState): SessionState {
     const merged = { ...rootState };
@@ -70,13 +63,13 @@ export class Subdocuments {
     this.handleChange();
   };
 
-  private addChild(doc: Y.Doc, isLoaded: boolean, subject?: string): void {
+  private addChild(doc: Y.Doc, isLoaded: boolean): void {
     // Yjs accepts a destroyed instance again, which has lost its listeners.
     if (this.children.get(doc)?.isUnloaded) this.removeChild(this.children.get(doc)!);
     if (!this.children.has(doc)) {
       const documentId = `${this.rootDocumentId}/${doc.guid}`;
       const child: Subdocument = new Subdocument(
-        { ...this.context, subject },
+        this.context,
         documentId,
         doc,
         this.unloadedChildren,
@@ -97,9 +90,15 @@ export class Subdocuments {
     this.updateChild(child);
   }
 
-  private addUnloadedChild(doc: Y.Doc, subject?: string): void {
-    this.addChild(doc, true, subject);
-    this.children.get(doc)!.handleUnload();
+  private addUnloadedChild(doc: Y.Doc): void {
+    this.addChild(doc, true);
+    this.unloadTree(doc);
+  }
+
+  private unloadTree(doc: Y.Doc): void {
+    doc.off("subdocs", this.handleSubdocs);
+    for (const nested of doc.subdocs) this.unloadTree(nested);
+    this.children.get(doc)?.handleUnload();
   }
 
   private listUnloadedInstances({ doc }: Subdocument): Subdocument[] {
