@@ -205,6 +205,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A home shard that 4039bb0 had revived never regained its documents](bug-first-release-revival-not-reregistered.md)
 - [Flapping links add too many moves (open)](bug-flapping-links-add-moves.md)
 - [A flush that would have freed space waited for space, and blocked every erasure](bug-flush-space-check-blocks-erasures.md)
+- [A follower without disk space makes a move fail with `move_refused` (open)](bug-follower-size-refusal-fails-move.md)
 - [A node with a damaged catalog erased a replica that a revived home shard did not list yet](bug-forgotten-replica-erased-after-revival.md)
 - [A node that could not start still raised the disk format](bug-format-raised-before-lock.md)
 - [A deletion before a shard revival left the document's bytes at a former holder](bug-former-holder-not-erased-after-revival.md)
@@ -383,7 +384,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An unregistered replica blocks its node's drain](bug-unregistered-replica-blocks-drain.md)
 - [A closed y-websocket connection held an update outside the memory budget](bug-unreserved-held-yjs-update.md)
 - [An unused claim made a token invalid](bug-unused-claims.md)
+- [A y-websocket update behind a paste is discarded unread (open)](bug-update-behind-paste-is-unread.md)
 - [Queued native requests took a node's memory budget](bug-waiting-requests-take-memory.md)
+- [A room that waits for a dependency keeps its node over budget (open)](bug-waiting-room-exceeds-budget.md)
 - [Checks of load and failovers had been weakened](bug-weakened-load-checks.md)
 - [Rebuilding client windows blocked new clients for seconds](bug-window-rebuild-blocks-new-clients.md)
 - [A wiped node that is its own only seed took itself for the cluster](bug-wiped-seed-ready-too-early.md)

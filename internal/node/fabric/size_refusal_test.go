@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
@@ -95,5 +96,22 @@ func TestDocumentReturnsToItsRetainedCopyWithoutSpareDiskSpace(t *testing.T) {
 	}
 	runWithSpareBytes(1 << 30)
 	require.True(t, isAtHome())
+	knownbug.ExpectFailure(t, symptom)
+}
+
+// journal/bug-follower-size-refusal-fails-move.md
+func TestMoveChoosesOtherFollowersAfterARefusedSize(t *testing.T) {
+	c, _ := startTransferCluster(t, 1<<20, 4, largeDocumentBytes/4)
+	c.moveDocument(targetSiteIndex)
+	follower := c.listRankedReplicas()[1]
+	c.moveDocument(0)
+	c.RunFor(time.Minute)
+	follower.Do(func() { getFabric(follower).SetSpareDiskBytes(largeDocumentBytes / 2) })
+	failure := c.submitRequest(0, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(targetSiteIndex)}}}).Error
+	var symptom error
+	if failure != nil && !failure.IsRetryable() {
+		symptom = errors.New(failure.Message)
+	}
+	c.moveDocument(targetSiteIndex)
 	knownbug.ExpectFailure(t, symptom)
 }

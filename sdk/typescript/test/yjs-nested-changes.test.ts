@@ -311,3 +311,23 @@ test("a reloaded subdocument's stored queue names the one that it continues", as
   expect([...adoptedIdsByQueue.values()]).toEqual([[], [firstId]]);
   provider.destroy();
 });
+
+test("a moved subdocument stores its edits with the earlier instance's author", async () => {
+  const store = new FixedStore(getDocumentId(), []);
+  const token = await signToken({ sub: "first", prefix: "", permissions: ["admin"] });
+  let isOnline = true;
+  const getToken = () => (isOnline ? token : Promise.reject(new Error("offline")));
+  const { client, doc, provider } = await openParent(getToken, store);
+  const child = addChild(doc);
+  await provider.waitSynced();
+  isOnline = false;
+  client.setSites([]);
+  child.getText().insert(0, "draft");
+  const [queue, storedSubject] = [store.createQueue(), new Deferred<string | undefined>()];
+  queue.addEdits = (_, { subject }) => Promise.resolve(storedSubject.resolve(subject));
+  store.createQueue = () => queue;
+  const moved = doc.getMap<Y.Doc>("children").set("moved", new Y.Doc({ guid: "child" }));
+  doc.getMap("children").delete("child");
+  moved.getText().insert(0, "typed");
+  expect(await storedSubject.promise).toBe("first");
+});

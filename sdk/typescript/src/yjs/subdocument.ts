@@ -76,7 +76,10 @@ export class Subdocument {
     if (!sync || !this.canInherit(predecessor) || this.predecessors.has(predecessor)) return;
     const [subject, author] = [sync.session.subject, predecessor.author];
     if (subject && author && subject !== author) return;
-    if (author) sync.session.subject ??= author;
+    if (author && subject === undefined) {
+      sync.session.subject = author;
+      sync.session.persistence?.recordSubject(author);
+    }
     this.predecessors.add(predecessor);
     const adoptUpdates = () => {
       removeListener();

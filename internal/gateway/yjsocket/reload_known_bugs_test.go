@@ -1,0 +1,64 @@
+package yjsocket_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/gateway/yjsocket"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+// sendToFailingRoom sends updates on a connection that is closed because its document exceeds the free half of the budget.
+func sendToFailingRoom(t *testing.T, limits yjsocket.Limits, state yjs.StateVector, updates ...[]byte) (*fixture, *capacitytest.Loop) {
+	f, loop := startFixture(t, gateway.Config{}), capacitytest.NewLoop()
+	f.postEdits(storedEdit, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/2)))
+	loop.SetMemory(smallBudgetBytes, 0)
+	loop.Reserve(admission.Read, smallBudgetBytes/2)
+	f = f.startGateway(gateway.Config{Service: singleBatchService{f.service}, Gate: loop.Gate, YjsLimits: limits})
+	author := f.dialClient()
+	author.sendMessage(yjs.MessageSyncStep1, state.Encode())
+	for _, update := range updates {
+		author.sendMessage(yjs.MessageUpdate, update)
+		time.Sleep(100 * time.Millisecond)
+	}
+	author.expectClose(websocket.StatusTryAgainLater, "overloaded")
+	return f, loop
+}
+
+// journal/bug-update-behind-paste-is-unread.md
+func TestChangeBehindAPasteIsStoredAlthoughItsRoomFails(t *testing.T) {
+	paste := encodeInsertion(3, 0, strings.Repeat("paste", 20_000))
+	f, loop := sendToFailingRoom(t, yjsocket.Limits{}, yjs.StateVector{1: 3}, paste, encodeInsertion(4, 0, "keystroke"))
+	loop.SetMemory(1<<30, 0)
+	f.waitForRelease()
+	stored := string(f.mergeStored())
+	var symptom error
+	if !strings.Contains(stored, "keystroke") {
+		symptom = fmt.Errorf("the keystroke is not stored (the paste is stored: %t)", strings.Contains(stored, "paste"))
+	}
+	knownbug.AllowFailure(t, symptom)
+}
+
+// journal/bug-waiting-room-exceeds-budget.md
+func TestRoomDoesNotWaitForADependencyBeyondTheBudget(t *testing.T) {
+	const retryTimeout = 10 * time.Second
+	f, loop := sendToFailingRoom(t, yjsocket.Limits{RetryTimeout: retryTimeout}, yjs.StateVector{1: 4}, laterChanges["replacement"])
+	isOverBudget := func() bool { return loop.GetReservedBytes(admission.Read) > smallBudgetBytes }
+	require.Eventually(t, func() bool { return isOverBudget() || f.GetYjsHandler().CountWriters() == 0 }, retryTimeout+testTimeout, time.Millisecond)
+	time.Sleep(retryTimeout * 3 / 4)
+	var symptom error
+	if isOverBudget() {
+		symptom = errors.New("a room without a client still exceeds the budget after its reload")
+	}
+	knownbug.AllowFailure(t, symptom)
+}

@@ -1,0 +1,11 @@
+# A room that waits for a dependency keeps its node over budget (open)
+
+**Found by** a model that tested the [reload queue](bug-held-yjs-updates-of-large-documents.md). Starting an update's minute at the load caused it. That stays, because updates were lost without it.
+
+**Symptom.** With `memory_mb = 256`, clients of four documents of 76 MB each sent a keystroke without its dependency, and left. The idle node refused most opens for 255 s (LOAD-1).
+
+**Cause.** An overdue reload may exceed the budget, and its room then stays for the whole minute.
+
+**Fix.** None was tried. Such a room could be released, and loaded again only if its document changes.
+
+**Test.** `TestRoomDoesNotWaitForADependencyBeyondTheBudget` is expected to fail.
