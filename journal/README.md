@@ -302,6 +302,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A repeated `append --lines` compared another subject's edits](bug-repeated-lines-of-another-subject.md)
 - [A restore that was repeated after a shard revival gave a document two owners](bug-repeated-restore-gives-two-owners.md)
 - [Replaced snapshots of one seq stay in the log](bug-replaced-snapshots-stay-in-log.md)
+- [A saved y-websocket update is not replayed into a document that barely fits (open)](bug-replay-skips-reload-queue.md)
 - [Waiting requests stop the edits of their connection](bug-requests-stop-connection.md)
 - [A reset between nodes made a move's refusal terminal](bug-reset-refuses-move.md)
 - [A restarted idle node kept the space of deleted ranges](bug-restart-forgets-garbage.md)
