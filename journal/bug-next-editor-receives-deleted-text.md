@@ -62,4 +62,4 @@ Further model testers found these faults in the first version of the fix:
 | The move | `TestNewEditorAfterAMoveCompactsNothingBesideAConnectedWriter` |
 | Refused reads | `TestReadSucceedsAfterAnErasureThatOutlastsTheMailboxLimit`, `TestReadSucceedsIfItsOwnerLearnsOfAnEditorDuringTheErasure` |
 | Bounds of the cost | `TestResumedEditorGetsOnlyTheEditsThatItMissed`, `TestEditorOpensADocumentWithoutDeletionsWithoutAnotherRequest` |
-| Expected to fail | `TestResumedEditorGetsNoMapValueThatLostToAnEarlierEdit`, and `TestEditorGetsNoDeletedTextBeforeTheOwnerNoticesACrash`, which depends on timing |
+| Expected to fail | `TestResumedEditorGetsNoMapValueThatLostToAnEarlierEdit`. These depend on timing: `TestEditorGetsNoDeletedTextBeforeTheOwnerNoticesACrash`, `TestResumedEditorOnASlowLinkGetsItsAckSoonAfterAnErasure` |

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -198,6 +199,25 @@ func TestResumedEditorGetsNoDeletedText(t *testing.T) {
 	page := f.readFirstPage("editor: true after: 1")
 	require.NotContains(t, page.String(), "secret")
 	require.EqualValues(t, 3, page.Snapshot.GetSeq())
+}
+
+func TestResumedEditorOnASlowLinkGetsItsAckSoonAfterAnErasure(t *testing.T) {
+	// A link of 1 Mbit/s carries maxBytes in the 10 s of P5.
+	const documentBytes, maxBytes = 2_000_000, 1_250_000
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, strings.Repeat("x", documentBytes)),
+		yjstest.EncodeInsertion(1, documentBytes, "secret"), yjstest.EncodeDeletion(1, documentBytes, 6))
+	editor, received := f.dialSocket(), &bytes.Buffer{}
+	editor.input = io.TeeReader(editor.input, received)
+	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1}`)
+	readUntil(editor, (*protocol.ServerMessage).GetOpened)
+	editor.sendMessages(`id: 1 append {first_client_seq: 1 edits: "\0\0"}`)
+	require.Nil(t, editor.readResult().Error)
+	var symptom error
+	if received.Len() > maxBytes {
+		symptom = fmt.Errorf("%d bytes precede the ack, although the editor missed only two small edits", received.Len())
+	}
+	knownbug.AllowFailure(t, symptom)
 }
 
 func TestResumedEditorGetsNoMapValueThatLostToAnEarlierEdit(t *testing.T) {
