@@ -117,3 +117,53 @@ test("a subdocument that its own observer moves keeps that change", async () => 
   await waitForTask();
   expect(getPages(doc).get("moved")!.getText().toJSON()).toBe("draft");
 });
+
+test.each(["before", "after"])(
+  "a nested draft is saved that is typed %s an observer of its parent moves that parent",
+  async (order) => {
+    const { doc, provider } = openEditor();
+    const parent = addPage(doc, "first");
+    await Promise.all([provider.waitSynced(), provider.waitSaved()]);
+    getPages(parent).observe(() => {
+      getPages(doc).delete("first");
+      addPage(doc, "moved");
+    });
+    const addDraft = () => {
+      const nested = getPages(parent).set("nested", new Y.Doc({ autoLoad: true }));
+      nested.getText().insert(0, "draft");
+    };
+    if (order === "before") parent.transact(addDraft);
+    else addDraft();
+    await provider.waitSaved();
+    const viewer = openEditor("frankfurt");
+    await Promise.all([viewer.provider.waitSynced(), provider.waitSynced()]);
+    for (const root of [doc, viewer.doc]) {
+      const nested = getPages(getPages(root).get("moved")!).get("nested")!;
+      expect(nested.getText().toJSON()).toBe("draft");
+    }
+  },
+);
+
+test.each(["before", "after"])(
+  "a nested subdocument that is replaced %s its parent's move in one transaction repeats no IDs",
+  async (order) => {
+    const { client, doc, provider } = openEditor();
+    client.setSites([]);
+    const parent = addPage(doc, "moved");
+    const addNested = () => getPages(parent).set("nested", new Y.Doc({ guid: "nested" }));
+    addNested().getMap().set("first", 1);
+    const nested = parent.transact(() => {
+      const earlyInstance = order === "before" ? addNested() : undefined;
+      addPage(doc, "moved");
+      return earlyInstance ?? addNested();
+    });
+    nested.getMap().set("second", 2);
+    await waitForTask();
+    const map = getPages(getPages(doc).get("moved")!).get("nested")!.getMap();
+    map.set("third", 3);
+    client.setSites(selectSite(getCluster()));
+    await provider.waitSynced();
+    expect(map.toJSON()).toEqual({ first: 1, second: 2, third: 3 });
+    await provider.waitSaved();
+  },
+);

@@ -27,6 +27,7 @@ function guardDocument(doc: Y.Doc): void {
   guardedDocs.add(doc);
   // A destroyed instance loses its listeners, and may be added again.
   doc.on("destroy", () => guardedDocs.delete(doc));
+  doc.on("destroy", () => guardRunningTransactions(doc));
   let claimedId: number | undefined;
   const getKey = () => `${doc.clientID}/${doc.guid}`;
   const claimClientId = () => {
@@ -45,4 +46,15 @@ function guardDocument(doc: Y.Doc): void {
   // This precedes the event "subdocs", whose listeners may write already.
   doc.on("afterTransactionCleanup", ({ subdocsAdded }) => subdocsAdded.forEach(guardDocument));
   doc.subdocs.forEach(guardDocument);
+}
+
+/** The destroyed `doc` does not report the subdocuments that its running transactions add, so they get an unused ID. */
+function guardRunningTransactions(doc: Y.Doc): void {
+  if (doc._transactionCleanups.length === 0) return;
+  const [originalId, temporaryId] = [doc.clientID, random.uint32()];
+  doc.clientID = temporaryId;
+  queueMicrotask(() => {
+    // QueueMetadata.yjsClientId must name the ID of the earlier changes.
+    if (doc.clientID === temporaryId) doc.clientID = originalId;
+  });
 }

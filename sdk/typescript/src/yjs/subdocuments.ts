@@ -10,6 +10,8 @@ export class Subdocuments {
   private readonly busyChildren = new Set<Subdocument>();
   /** The children that were unloaded or removed with unsaved changes. */
   private readonly unloadedChildren = new Set<Subdocument>();
+  /** The transactions that were running when their subdocument was unloaded. Yjs still appends to each array. */
+  private readonly unreportedTransactions = new Set<Y.Transaction[]>();
 
   constructor(
     private readonly context: SubdocumentContext,
@@ -24,6 +26,7 @@ export class Subdocuments {
   mergeState(rootState: SessionState): SessionState {
     const merged = { ...rootState };
     merged.isSynced &&= !isLoadingSubdocuments(this.root);
+    merged.isSaved &&= this.listUnreportedDocs().length === 0;
     for (const { doc, state } of this.busyChildren) {
       merged.isSynced &&= state.isSynced && !isLoadingSubdocuments(doc);
       merged.isSaved &&= state.isSaved;
@@ -35,6 +38,7 @@ export class Subdocuments {
   }
 
   destroy(): void {
+    this.flushUnreportedChildren();
     for (const doc of [this.root, ...this.children.keys()]) doc.off("subdocs", this.handleSubdocs);
     for (const child of this.children.values()) child.destroy();
   }
@@ -74,7 +78,7 @@ export class Subdocuments {
         doc,
         this.unloadedChildren,
         () => this.busyChildren.add(child),
-        () => this.passToLoadedInstances(child),
+        () => this.handleUnload(child),
         () => {
           this.updateChild(child);
           if (child.isUnloaded)
@@ -99,6 +103,37 @@ export class Subdocuments {
     doc.off("subdocs", this.handleSubdocs);
     for (const nested of doc.subdocs) this.unloadTree(nested);
     this.children.get(doc)?.handleUnload();
+  }
+
+  private handleUnload(child: Subdocument): void {
+    this.passToLoadedInstances(child);
+    if (child.doc._transactionCleanups.length === 0) return;
+    // The running transactions may still change it, and emit no "subdocs" for what they add.
+    this.unreportedTransactions.add(child.doc._transactionCleanups);
+    queueMicrotask(() => {
+      if (this.children.get(child.doc) === child) this.passToLoadedInstances(child);
+      this.flushUnreportedChildren();
+    });
+  }
+
+  /** Returns the instances that `unreportedTransactions` have added, and whose content no child tracks. */
+  private listUnreportedDocs(): Y.Doc[] {
+    return [...this.unreportedTransactions]
+      .flat()
+      .flatMap(({ subdocsAdded, subdocsLoaded }) => [...subdocsAdded, ...subdocsLoaded])
+      .filter((doc) => {
+        const child = this.children.get(doc);
+        const isAddedAgain = child?.isUnloaded && doc._item !== null;
+        return doc.store.clients.size > 0 && (!child || isAddedAgain);
+      });
+  }
+
+  private flushUnreportedChildren(): void {
+    const flushed = [...this.unreportedTransactions];
+    const docs = new Set(this.listUnreportedDocs());
+    for (const doc of docs) this.addUnloadedChild(doc);
+    for (const transactions of flushed) this.unreportedTransactions.delete(transactions);
+    if (docs.size > 0) this.handleChange();
   }
 
   private listUnloadedInstances({ doc }: Subdocument): Subdocument[] {
