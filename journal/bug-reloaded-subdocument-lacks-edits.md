@@ -19,8 +19,6 @@ It also saw `isSaved` after the unload of a restored draft. A fourth lost a nest
 documented, so destroying it before `connect` discards them.
 
 **Cost.** Both instances may send the unsaved changes, so the log can have them twice until a compaction. The content is the same.
-Each instance with typing keeps the updates of all earlier ones. After 100 offline loads with 100 keys each, the heap was 269 MB instead of 12, and the reconnect blocked the page for 4 s on a busy host.
-If another user takes over the same provider and types in such an instance, that typing is stored as the first user's.
-A stored value that nodes refuse also blocks the stored edits of the next instance.
+The fix caused three bugs: [quadratic memory](bug-subdocument-reloads-take-quadratic-memory.md), [a wrong author](bug-subdocument-edit-has-previous-author.md) and [a blocked draft](bug-refused-value-blocks-next-subdocument.md).
 
 **Test.** "a subdocument that is loaded again" in `sdk/typescript/test/yjs-synced.test.ts`, and the tests of moves and reloads in `yjs-nested-changes.test.ts`.

@@ -22,6 +22,12 @@ export class Session extends StateEmitter<SessionEvents> {
   readonly persistence?: Persistence;
   /** @internal The session's user, once that is known. */
   subject?: string;
+  /** @internal `subject` is that of an earlier session, and getToken may still name another author. */
+  isSubjectPresumed = false;
+  /** @internal The user whom getToken has named after that presumption, even if the session refused the token. */
+  author?: string;
+  /** The token request that verifyAuthor waits for. */
+  private authorRequest?: Promise<unknown>;
   private currentClientId: string;
   private subscription: Subscription;
   private outbox: Outbox;
@@ -237,7 +243,20 @@ export class Session extends StateEmitter<SessionEvents> {
     if (!storedEdits || this.subject !== undefined || this.lastSubject || this.error) return;
     this.lastSubject = storedEdits.readLastSubject();
     this.isLastSubjectFinal = storedEdits.lastSubject !== undefined;
-    this.requestToken().catch((error: BivaneError) => {
+    void this.prefetchToken();
+  }
+
+  /**
+   * Asks for the author of the first edit under a presumed subject. If getToken fails, that subject is final.
+   * @internal
+   */
+  verifyAuthor(): void {
+    if (this.error) return;
+    this.authorRequest ??= this.prefetchToken().then(() => (this.isSubjectPresumed = false));
+  }
+
+  private prefetchToken(): Promise<unknown> {
+    return this.requestToken().catch((error: BivaneError) => {
       if (!isTransientError(error)) this.endSession(error);
     });
   }
@@ -249,6 +268,11 @@ export class Session extends StateEmitter<SessionEvents> {
   private async fetchToken(): Promise<string> {
     try {
       const { token, subject } = await this.context.fetchCredentials(this.documentId);
+      if (this.isSubjectPresumed) {
+        this.isSubjectPresumed = false;
+        this.author = subject;
+        this.persistence?.presumeSubject(subject);
+      }
       validateSubject(subject, this.subject);
       this.subject = subject;
       this.persistence?.recordSubject(subject);
@@ -395,7 +419,8 @@ export class Session extends StateEmitter<SessionEvents> {
     if (mayResend && error.code !== "deleted") error = markOutcomeUnknown(error);
     this.error = error;
     this.stream.close(error);
-    this.persistence?.close(error, this.subject === undefined ? this.tokenRequest : undefined);
+    const tokenRequest = this.subject === undefined ? this.tokenRequest : this.authorRequest;
+    this.persistence?.close(error, tokenRequest);
     if (error.code === "deleted") void this.context.storedEdits?.eraseDocument(this.documentId);
     this.outbox.rejectAll(error);
     this.emitState();

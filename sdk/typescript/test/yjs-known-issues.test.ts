@@ -1,6 +1,7 @@
 /** Open bugs of stored Yjs updates. The README's known issues describe them. */
 import { beforeEach, describe, expect, test } from "vitest";
 import * as Y from "yjs";
+import type { ClaimedQueue, EditStore } from "../src/index.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
@@ -90,4 +91,66 @@ describe("a cache lacks saved content from before a stored deletion", () => {
     doc.destroy();
   });
   test.fails("what is typed before the sync is kept", () => expect(text).toContain("typed"));
+});
+
+/** Runs each of `changes` in a new instance of one subdocument of `doc`. */
+async function changeInstances(doc: Y.Doc, changes: ((page: Y.Doc) => unknown)[]): Promise<void> {
+  const pages = doc.getMap<Y.Doc>("pages");
+  pages.set("page", new Y.Doc({ guid: "page" }));
+  for (const change of changes) {
+    change(pages.get("page")!);
+    await new Promise(setImmediate);
+    pages.get("page")!.destroy();
+  }
+}
+
+const insertText = (page: Y.Doc) => page.getText().insert(0, "typed");
+
+describe("an earlier instance of a subdocument has stored an invalid value", () => {
+  beforeEach(async () => {
+    const pageId = `${getDocumentId()}/page`;
+    const written: Omit<ClaimedQueue, "queue">[] = [];
+    const store: EditStore = {
+      claimQueues: () => Promise.resolve([]),
+      createQueue: (documentId, clientId) => ({
+        addEdits: (edits, metadata) => {
+          if (documentId === pageId) written.push({ clientId, edits, metadata });
+          return Promise.resolve();
+        },
+        deleteEdits: () => Promise.resolve(),
+        release() {},
+      }),
+    };
+    const doc = new Y.Doc();
+    new YjsProvider(createClient({ sites: [], store }), getDocumentId(), doc);
+    const nested: unknown = JSON.parse("[".repeat(600) + "]".repeat(600));
+    await changeInstances(doc, [(page) => page.getMap("map").set("key", nested), insertText]);
+    doc.destroy();
+    expect(written).toHaveLength(2);
+    const nextStore = new FixedStore(pageId, []).enableBackgroundSending();
+    let releaseCount = 0;
+    const queue = { ...nextStore.createQueue(), release: () => void releaseCount++ };
+    nextStore.claimQueues = () => Promise.resolve(written.map((entry) => ({ ...entry, queue })));
+    const client = createClient({ sites: selectSite(getCluster()), store: nextStore });
+    await expect.poll(() => releaseCount).toBeGreaterThan(0);
+    const { edits } = await client.readAll(pageId);
+    text = Buffer.concat(edits.map(({ data }) => data)).toString();
+  });
+  test.fails("a client without the document sends the next instance's queue", () =>
+    expect(text).toContain("typed"),
+  );
+});
+
+describe("a subdocument is edited and reloaded many times offline", () => {
+  const editCount = 20;
+  let pendingCount: number;
+  beforeEach(async () => {
+    const { client, doc, provider } = openEditor();
+    client.setSites([]);
+    await changeInstances(doc, Array<typeof insertText>(editCount).fill(insertText));
+    ({ pendingCount } = provider.state);
+  });
+  test.fails("the provider holds few copies of each update", () =>
+    expect(pendingCount).toBeLessThan(3 * editCount),
+  );
 });

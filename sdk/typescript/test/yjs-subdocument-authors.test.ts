@@ -1,0 +1,151 @@
+/** A provider passes to a second user while a subdocument has an unsaved draft of the first. */
+import { beforeEach, describe, expect, onTestFinished, test } from "vitest";
+import * as Y from "yjs";
+import { signToken } from "../../../web/testing/token-server.ts";
+import type { EditStore, QueueMetadata } from "../src/index.ts";
+import { YjsProvider } from "../src/yjs/index.ts";
+import { createClient, selectSite, useCluster } from "./fixtures.ts";
+import { useYjsDocument } from "./yjs-fixtures.ts";
+
+const getCluster = useCluster();
+const { getDocumentId, requireTokensAt, createAdminClient } = useYjsDocument(getCluster);
+
+const waitForTask = () => new Promise(setImmediate);
+
+/** Records the content and the author of each queue. */
+class RecordingStore implements EditStore {
+  private readonly queues: { content: string; subject?: string }[] = [];
+
+  listAuthors(text: string) {
+    const queues = this.queues.filter(({ content }) => content.includes(text));
+    return [...new Set(queues.map(({ subject }) => subject))];
+  }
+
+  readonly claimQueues = () => Promise.resolve([]);
+
+  readonly createQueue: EditStore["createQueue"] = () => {
+    const queue: (typeof this.queues)[number] = { content: "" };
+    this.queues.push(queue);
+    const setMetadata = ({ subject }: QueueMetadata) =>
+      Promise.resolve(void (queue.subject = subject));
+    return {
+      setMetadata,
+      addEdits: (edits, metadata) => {
+        queue.content += Buffer.concat(edits.map(({ data }) => data)).toString();
+        return setMetadata(metadata);
+      },
+      deleteEdits: () => Promise.resolve(),
+      release() {},
+    };
+  };
+}
+
+/** Returns an offline provider with the first user's draft. Without `account.user`, getToken fails. */
+async function openDraft() {
+  const tokens: Record<string, string> = {};
+  for (const sub of ["first", "second"])
+    tokens[sub] = await signToken({ sub, prefix: "", permissions: ["admin"] });
+  const account: { user?: string } = { user: "first" };
+  const getToken = () => tokens[account.user!] ?? Promise.reject(new Error("offline"));
+  const [store, doc] = [new RecordingStore(), new Y.Doc()];
+  const client = createClient({ sites: [], getToken, store });
+  onTestFinished(() => doc.destroy());
+  const provider = new YjsProvider(client, getDocumentId(), doc);
+  const pages = doc.getMap<Y.Doc>("pages");
+  pages.set("page", new Y.Doc({ guid: "page" })).getText().insert(0, "draft");
+  await waitForTask();
+  const replacePage = (mode = "reloaded") => {
+    if (mode === "reloaded") pages.get("page")!.destroy();
+    else {
+      pages.set("moved", new Y.Doc({ guid: "page" }));
+      pages.delete("page");
+    }
+    const [page] = pages.values();
+    page!.load();
+    return page!.getText("body");
+  };
+  return { account, store, client, provider, pages, replacePage };
+}
+
+describe.each(["reloaded", "moved"])("a %s subdocument", (mode) => {
+  test.each(["before its token", "after its token", "before destroy"])(
+    "stores what the second user types %s as that user's",
+    async (order) => {
+      const { account, store, provider, replacePage } = await openDraft();
+      account.user = "second";
+      const text = replacePage(mode);
+      if (order === "after its token") await waitForTask();
+      text.insert(0, "typed");
+      if (order === "before destroy") provider.destroy();
+      await waitForTask();
+      expect(store.listAuthors("typed")).toEqual(["second"]);
+      expect(store.listAuthors("draft")).toEqual(["first"]);
+    },
+  );
+
+  test("keeps the author of what the first user types without a token", async () => {
+    const { account, store, provider, replacePage } = await openDraft();
+    account.user = undefined;
+    replacePage(mode).insert(0, "typed");
+    await waitForTask();
+    account.user = "second";
+    await expect(provider.waitSaved()).rejects.toMatchObject({ code: "permission_denied" });
+    await waitForTask();
+    expect(store.listAuthors("typed")).toEqual(["first"]);
+  });
+});
+
+test("the first user's next instance does not send what the second user has typed", async () => {
+  await requireTokensAt("paris");
+  const { account, client, replacePage } = await openDraft();
+  account.user = "second";
+  replacePage().insert(0, "typed");
+  await waitForTask();
+  account.user = "first";
+  const text = replacePage();
+  client.setSites(selectSite(getCluster()));
+  await text.doc!.whenLoaded;
+  text.insert(0, "last");
+  const reader = createAdminClient();
+  const readContent = async () => {
+    const { edits } = await reader.readAll(`${getDocumentId()}/page`);
+    return Buffer.concat(edits.map(({ data }) => data)).toString();
+  };
+  await expect.poll(readContent).toContain("last");
+  expect(await readContent()).toContain("draft");
+  expect(await readContent()).not.toContain("typed");
+});
+
+test.each(["instance", "copy"])("a draft keeps its author in a moved %s", async (mode) => {
+  const { account, store, pages } = await openDraft();
+  account.user = "second";
+  const [page, copy] = [pages.get("page")!, new Y.Doc({ guid: "page" })];
+  Y.applyUpdate(copy, Y.encodeStateAsUpdate(page));
+  pages.delete("page");
+  pages.set("moved", mode === "copy" ? copy : page);
+  await waitForTask();
+  expect(store.listAuthors("draft")).toEqual(["first"]);
+});
+
+test("the second user's typing in the transaction of a move is stored as that user's", async () => {
+  const { account, store, pages, replacePage } = await openDraft();
+  account.user = "second";
+  pages.doc!.transact(() => replacePage("moved").insert(0, "typed"));
+  await waitForTask();
+  expect(store.listAuthors("typed")).toEqual(["second"]);
+});
+
+// journal/bug-subdocument-edit-has-previous-author.md
+describe("the next user types in an instance that has the previous user's changes", () => {
+  let authors: unknown;
+  beforeEach(async () => {
+    const { account, store, pages } = await openDraft();
+    account.user = "second";
+    const page = pages.get("page")!;
+    pages.delete("page");
+    pages.set("moved", page).getText().insert(0, "typed");
+    await waitForTask();
+    authors = store.listAuthors("typed");
+  });
+  test.fails("the edit is that user's", () => expect(authors).toEqual(["second"]));
+});
