@@ -140,7 +140,7 @@ func (l *connectionListener) HandleOpened(head *wire.Page, _ service.RouteStatis
 func (l *connectionListener) HandleError(failure *wire.Error) {
 	// The client would reconnect after 100 ms, so under overload it waits for the session's next attempt.
 	if !failure.IsRetryable() || !l.isOpened && failure.Code != wire.ErrorCode_ERROR_CODE_OVERLOADED {
-		l.closeWithError(problem.FromWire(failure))
+		l.closeAfterInput(problem.FromWire(failure), 0)
 	}
 }
 

@@ -2,7 +2,6 @@ package yjsocket_test
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -33,20 +32,6 @@ func sendToFailingRoom(t *testing.T, limits yjsocket.Limits, state yjs.StateVect
 	}
 	author.expectClose(websocket.StatusTryAgainLater, "overloaded")
 	return f, loop
-}
-
-// journal/bug-update-behind-paste-is-unread.md
-func TestChangeBehindAPasteIsStoredAlthoughItsRoomFails(t *testing.T) {
-	paste := encodeInsertion(3, 0, strings.Repeat("paste", 20_000))
-	f, loop := sendToFailingRoom(t, yjsocket.Limits{}, yjs.StateVector{1: 3}, paste, encodeInsertion(4, 0, "keystroke"))
-	loop.SetMemory(1<<30, 0)
-	f.waitForRelease()
-	stored := string(f.mergeStored())
-	var symptom error
-	if !strings.Contains(stored, "keystroke") {
-		symptom = fmt.Errorf("the keystroke is not stored (the paste is stored: %t)", strings.Contains(stored, "paste"))
-	}
-	knownbug.AllowFailure(t, symptom)
 }
 
 // journal/bug-waiting-room-exceeds-budget.md

@@ -248,12 +248,11 @@ func (r *room) closeMembers(failure *protocol.Error) {
 
 // closeMember requires room.mutex.
 func (r *room) closeMember(c *connection, failure *protocol.Error) {
-	delay := firstInputTimeout - time.Since(c.openedAt)
-	if delay <= 0 || c.appender == nil || r.hadCurrentMember || failure.Code != protocol.CodeOverloaded {
-		c.closeWithError(failure)
-		return
+	var delay time.Duration
+	if !r.hadCurrentMember && failure.Code == protocol.CodeOverloaded {
+		delay = firstInputTimeout - time.Since(c.openedAt)
 	}
-	time.AfterFunc(delay, func() { c.closeWithError(failure) })
+	c.closeAfterInput(failure, delay)
 }
 
 // sendKeepalives sends empty awareness updates, because the client does not see WebSocket pings.

@@ -1,0 +1,45 @@
+package yjsocket_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/yjsocket"
+)
+
+var pasteEdit, keystrokeEdit = encodeInsertion(3, 0, strings.Repeat("paste", 20_000)), encodeInsertion(4, 0, "keystroke")
+
+func TestChangeBehindAPasteIsStoredAlthoughItsRoomFails(t *testing.T) {
+	f, loop := sendToFailingRoom(t, yjsocket.Limits{}, yjs.StateVector{1: 3}, pasteEdit, keystrokeEdit)
+	loop.SetMemory(1<<30, 0)
+	f.requirePasteAndKeystroke()
+}
+
+func TestChangeBehindAPasteIsStoredAlthoughItsRoomFailsLate(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(storedEdit)
+	outage := &outageService{Service: f.service, ended: make(chan struct{}), failure: wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "injected")}
+	f = f.startGateway(gateway.Config{Service: outage})
+	author := f.dialClient()
+	author.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+	author.sendMessage(yjs.MessageUpdate, pasteEdit)
+	author.sendMessage(yjs.MessageUpdate, keystrokeEdit)
+	time.Sleep(5 * settleDelay)
+	require.NoError(t, author.socket.CloseNow())
+	close(outage.ended)
+	f.requirePasteAndKeystroke()
+}
+
+func (f *fixture) requirePasteAndKeystroke() {
+	f.waitForRelease()
+	stored := string(f.mergeStored())
+	for _, text := range []string{"paste", "keystroke"} {
+		require.Positive(f.t, strings.Count(stored, text), "the %s is not stored", text)
+	}
+}
