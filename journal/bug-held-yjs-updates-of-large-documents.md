@@ -13,7 +13,7 @@ With default settings, model testers lost 117 updates of 500 documents of 1.5 MB
 **Fix.** No timeout runs while the node itself delays an update.
 
 - Every room that fails for memory before a client has received it frees its history. Documents reload from a FIFO queue without a timeout: four small ones at once, or one that is large or has failed again, which needs no headroom.
-- An update is discarded only if the loaded document has lacked its dependency for a minute, or the load has made no progress for a minute. While the fabric answers `overloaded`, that is ten minutes.
+- The retries of an update end only if the loaded document has lacked its dependency for a minute, or the load has made no progress for a minute. While the fabric answers `overloaded`, that is ten minutes.
 - After the minute, one reload at a time may exceed the budget, because the waiting connections may be what fills it. For the same reason, an update that has waited a minute for admission is sent without it.
 
 On separate processes, both bursts then lost no update, with a peak RSS of 978 to 1,078 MiB.
@@ -28,10 +28,8 @@ An update that arrives after the close is stored only if its client reconnects.
 **Cost.** A writer whose document does not fit gets `overloaded` up to 2 s later. An update may be stored later than a minute after its client has left. A node that stays full for a minute can exceed its budget by one document. An unavailable document delays the queue
 for 5 s, or until its updates expire if it is that one document.
 
-**Open.** The load is abandoned, and the update discarded, if a part of the document already exceeds the whole budget. Continuing would risk the process, and every other update in it.
-
-An update is also discarded if its dependency waits in another node's queue for over a minute after the update's own document has loaded. No node knows another's queue, so it cannot
-distinguish that dependency from one that was never sent. No fix was tried. `TestHeldChangeWaitsForADependencyThatAnotherNodeDelays` is expected to fail.
+**Open.** The load is abandoned if a part of the document already exceeds the whole budget. Continuing would risk the process, and every other update in it.
+The update is then [retained](bug-yjs-dependency-waits-at-another-node.md), and stored after a restart with a larger `memory_mb`.
 
 **Tests.** `TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime`, `TestHeldChangeIsStoredAfterAnOverloadThatOutlastsTheRetryTimeout`, `TestChangeIsStoredAlthoughTheNodeAdmitsNoEditForTheRetryTimeout`
 and those of `room_memory_test.go`. `TestHeldChangeIsStoredInADocumentThatExceedsTheWholeBudget` is expected to fail.

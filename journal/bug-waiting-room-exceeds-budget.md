@@ -1,4 +1,4 @@
-# A room that waits for a dependency keeps its node over budget (open)
+# A room that waits for a dependency keeps its node over budget
 
 **Found by** a model that tested the [reload queue](bug-held-yjs-updates-of-large-documents.md). Starting an update's minute at the load caused it. That stays, because updates were lost without it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** An overdue reload may exceed the budget, and its room then stays for the whole minute.
 
-**Fix.** None was tried. Such a room could be released, and loaded again only if its document changes.
+**Fix.** A reloaded room without headroom waits for about a second. Its updates are then [retained](bug-yjs-dependency-waits-at-another-node.md), and the document is loaded again only if it changes.
 
-**Test.** `TestRoomDoesNotWaitForADependencyBeyondTheBudget` is expected to fail.
+**Cost.** A dependency that arrives later needs another load, which may again wait a minute before it exceeds the budget. The node refuses opens during such a load.
+
+**Test.** `TestRoomDoesNotWaitForADependencyBeyondTheBudget`.

@@ -13,6 +13,8 @@ before `net/http` reads it, and the handler closes with 4400.
 With TLS, the mask must be applied to the decrypted input. That hides the `*tls.Conn` from `net/http`, so the wrapper runs the handshake, with the same timeout and the
 same answer to a plaintext request. Its log message for a failure is "TLS handshake error".
 
+**Cost.** Every client connection passes through the wrapper, which inspects its first request line. That time was not measured. The node confirms a subprotocol that it does not interpret.
+
 **Still open.** A second model tester showed that nginx refuses such a URL itself, so no node sees the handshake, and [passing it on failed](bug-nginx-refuses-valid-ids.md). The case in
 `tools/yjs-replay/test/proxy.test.ts` is expected to fail.
 

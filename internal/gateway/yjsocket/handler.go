@@ -88,6 +88,7 @@ type Handler struct {
 	histories   historyQueue
 	reloadSlots *semaphore.Weighted
 	spiller     spiller
+	retention   retention
 	// roomBytes is the memory of all rooms.
 	roomBytes atomic.Int64
 	// writerCount counts the connections for which finishWriting has not returned.
@@ -111,7 +112,7 @@ type Handler struct {
 	unreleasedRooms map[*room]struct{}
 	// unstored has the updates that Shutdown has interrupted, and replays those that ResumeUpdates is retrying.
 	unstored []*UnstoredUpdates
-	replays  []replay
+	replays  []*replay
 }
 
 // authorKey has the subject because a client ID belongs to one.
@@ -137,7 +138,8 @@ func New(config Config) *Handler {
 		config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}, refusals: newRefusals(),
 		largeInputs: make(chan struct{}, maxLargeInputs), histories: historyQueue{gate: config.Gate},
 		reloads: map[string]*reload{}, reloadSlots: semaphore.NewWeighted(reloadSlotCount),
-		spiller: spiller{createFile: config.CreateSpillFile, restoreSlots: make(chan struct{}, maxRestoredCount)},
+		spiller:   spiller{createFile: config.CreateSpillFile, restoreSlots: make(chan struct{}, maxRestoredCount)},
+		retention: retention{spiller: spiller{createFile: config.CreateSpillFile}},
 	}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)

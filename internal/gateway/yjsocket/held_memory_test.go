@@ -225,12 +225,8 @@ func TestHeldChangeWaitsForADependencyThatAnotherNodeDelays(t *testing.T) {
 	f.sendAndLeave(yjs.StateVector{1: 4}, laterChanges["replacement"])
 	time.Sleep(5 * time.Second)
 	close(overload.ended)
-	f.waitForRelease()
-	var symptom error
-	if seq := f.service.ReadAll(documentID).Seq; seq < 3 {
-		symptom = fmt.Errorf("the document has seq %d without the held change", seq)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	f.waitForSeq(3)
+	f.requireStored(storedEdit, offlineEdit, laterChanges["replacement"])
 }
 
 func TestFirstChangeIsStoredAlthoughItsRoomFailsBeforeItIsRead(t *testing.T) {

@@ -11,6 +11,10 @@ import (
 // overloadTimeoutFactor multiplies the timeout of a load that the fabric keeps refusing with overloaded.
 const overloadTimeoutFactor = 10
 
+// shortDependencyTimeout is the wait for a dependency in a room that must be released soon. It covers the
+// appends of the other connections that have waited for the same load.
+const shortDependencyTimeout = time.Second
+
 // heldRetry waits for the content that the held updates of a closed connection follow. Even a current room
 // may lack it, because any node may still be retrying the updates of the client's previous connection.
 // Its methods require sequencer.mutex.
@@ -33,7 +37,7 @@ type heldRetry struct {
 }
 
 // retryHeld returns when no update is held, after a terminal error, at Shutdown, or when hasExpired.
-// At Shutdown, the result has the held updates if they are on disk.
+// The result has the held updates if they are on disk, and mayRetryLater.
 func (s *sequencer) retryHeld() *spilledUpdates {
 	h, now := s.connection.handler, time.Now()
 	r := &heldRetry{sequencer: s, handler: h, excess: h.newExcessReservation(), startedAt: now, progressAt: now}
@@ -42,7 +46,7 @@ func (s *sequencer) retryHeld() *spilledUpdates {
 	s.timer.Stop()
 	s.reserveHeld(r.excess)
 	r.repeatChecks()
-	if h.ctx.Err() == nil {
+	if !s.mayRetryLater() {
 		r.releaseSpilled()
 	}
 	return r.spilled
@@ -78,7 +82,7 @@ func (r *heldRetry) checkUpdates() (isFinished bool) {
 	pageCount := r.room.inbox.appliedPageCount.Load()
 	if r.spilled == nil {
 		r.checkedRoom, r.checkedPageCount = r.room, pageCount
-		return r.acceptHeldIfComplete()
+		return r.acceptOrRecordSeq()
 	}
 	if r.room.failure.Load() != nil || r.checkedRoom == r.room && r.checkedPageCount == r.room.inbox.receivedPageCount.Load() {
 		return false
@@ -97,11 +101,21 @@ func (r *heldRetry) checkUpdates() (isFinished bool) {
 	}
 	r.checkedRoom, r.checkedPageCount = r.room, pageCount
 	r.holdUpdates(updates...)
-	isFinished = r.acceptHeldIfComplete()
+	isFinished = r.acceptOrRecordSeq()
 	if len(r.held) == r.spilled.updateCount {
 		r.clearHeld()
 	} else {
 		r.releaseSpilled()
+	}
+	return isFinished
+}
+
+// acceptOrRecordSeq is acceptHeldIfComplete, and sets checkedSeq if the check has changed nothing.
+func (r *heldRetry) acceptOrRecordSeq() (isFinished bool) {
+	seq, heldCount := r.room.getSeq(), len(r.held)
+	isFinished = r.acceptHeldIfComplete()
+	if r.room.failure.Load() == nil && len(r.held) == heldCount {
+		r.checkedSeq = seq
 	}
 	return isFinished
 }
@@ -114,7 +128,7 @@ func (r *heldRetry) reserveOrSpill() {
 	h := r.handler
 	r.reserveHeld(r.excess)
 	isMemoryShort := r.excess.GetSizeBytes() > 0 || h.config.Gate.GetFreeBytes(admission.Background) < 0
-	if !isMemoryShort || h.spiller.createFile == nil || r.connection.finishBatch != nil || sumLengths(r.held) < minSpillBytes {
+	if !isMemoryShort || r.connection.finishBatch != nil || sumLengths(r.held) < minSpillBytes {
 		return
 	}
 	// After an error the updates stay in memory, which keeps the node from admitting connections.
@@ -146,7 +160,7 @@ func (r *heldRetry) hasExpired() bool {
 		return time.Since(r.progressAt) >= r.retryTimeout
 	case r.room.isLoaded.Load():
 		r.loadedAt = time.Now()
-		return r.loadedDuration >= r.retryTimeout
+		return r.loadedDuration >= r.retryTimeout || r.loadedDuration >= shortDependencyTimeout && r.isRoomOverBudget()
 	}
 	if r.room.inbox.receivedPageCount.Load() != r.loadedPageCount {
 		r.loadedPageCount, r.progressAt = r.room.inbox.appliedPageCount.Load(), time.Now()
@@ -155,6 +169,11 @@ func (r *heldRetry) hasExpired() bool {
 		return time.Since(r.progressAt) >= overloadTimeoutFactor*r.retryTimeout
 	}
 	return time.Since(r.progressAt) >= r.retryTimeout
+}
+
+// isRoomOverBudget reports whether the reloaded room keeps other documents from loading.
+func (r *heldRetry) isRoomOverBudget() bool {
+	return r.room.lacksHeadroom.Load() || r.hasReloaded && r.handler.config.Gate.GetFreeBytes(admission.Read) < 0
 }
 
 // replaceRoom replaces the failed room after delay. It returns false if the retries must end.

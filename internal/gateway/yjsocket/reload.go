@@ -29,21 +29,26 @@ type reload struct {
 // requestReload queues the document of failed. isRepeated is set if an earlier reload has failed too, and isOverdue
 // if the caller has waited for Limits.RetryTimeout. The caller must release the room of the result.
 func (h *Handler) requestReload(failed *room, isRepeated, isOverdue bool) *reload {
+	return h.queueReload(failed.documentID, failed.abandonedBytes.Load(), isRepeated, isOverdue)
+}
+
+// queueReload is requestReload for a caller that has not kept the failed room.
+func (h *Handler) queueReload(documentID string, abandonedBytes int64, isRepeated, isOverdue bool) *reload {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if open := h.rooms[failed.documentID]; open != nil && open.failure.Load() == nil && open.isLoaded.Load() {
-		immediate := &reload{room: h.acquireRoomLocked(failed.documentID), started: make(chan struct{})}
+	if open := h.rooms[documentID]; open != nil && open.failure.Load() == nil && open.isLoaded.Load() {
+		immediate := &reload{room: h.acquireRoomLocked(documentID), started: make(chan struct{})}
 		close(immediate.started)
 		return immediate
 	}
-	queued := h.reloads[failed.documentID]
+	queued := h.reloads[documentID]
 	if queued == nil {
 		queued = &reload{started: make(chan struct{}), slotCount: 1}
-		if isRepeated || failed.abandonedBytes.Load() > int64(h.config.Gate.GetCapacityBytes()/smallReloadShare) {
+		if isRepeated || abandonedBytes > int64(h.config.Gate.GetCapacityBytes()/smallReloadShare) {
 			queued.slotCount = reloadSlotCount
 		}
-		h.reloads[failed.documentID] = queued
-		go h.runReload(failed.documentID, queued)
+		h.reloads[documentID] = queued
+		go h.runReload(documentID, queued)
 	}
 	queued.waiterCount++
 	queued.mayExceedBudget = queued.mayExceedBudget || isRepeated && isOverdue && queued.slotCount == reloadSlotCount

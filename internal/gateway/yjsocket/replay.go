@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,12 +24,15 @@ const (
 	replayConnectionBytes = 64 << 10
 	// replayTimeoutFactor is the ratio between successive timeouts of a pass. The third one is Limits.RetryTimeout.
 	replayTimeoutFactor = 4
+	firstPassDivisor    = replayTimeoutFactor * replayTimeoutFactor
 )
 
 // replayer stores the updates that an earlier process has saved. Those that exceed limitBytes stay in their file.
 type replayer struct {
 	handler    *Handler
 	limitBytes int64
+	// isRetention is set for retained records. Each gets one attempt, whose reload may exceed the memory budget.
+	isRetention bool
 	// hasProgressed is set when the current pass stores an update.
 	hasProgressed atomic.Bool
 }
@@ -42,63 +44,78 @@ type replay struct {
 	historyID uint64
 	// storedHeldCount is the number of updates of the current batch that are known to be stored.
 	storedHeldCount int
-	// wasOverloaded is set if the room has failed with overloaded during the last pass.
-	wasOverloaded bool
-	// wasUnreadable is set if a read of the file has failed during the last pass.
-	wasUnreadable bool
+	// isInvalid is set if the last pass has found content that no later one can store.
+	isInvalid bool
 	// isUnbatched is set once a full document has refused a batch. A later update may undo it.
 	isUnbatched bool
-	// hasAbandonedLoad is set once room.abandonedBytes has exceeded largeBatchBytes.
-	hasAbandonedLoad bool
+	// checkedSeq is that of the last batch's sequencer.
+	checkedSeq uint64
+	// isLastAttempt is set if the record must be discarded once it is found to lack a dependency.
+	isLastAttempt bool
+	load          replayLoad
 }
 
 func (r FileRecord) getRemainingBytes() int64 { return r.accepted.sizeBytes + r.held.sizeBytes }
 
 func (r *replay) isFinished() bool { return r.record.getRemainingBytes() == 0 }
 
-// ResumeUpdates continues the retries of an earlier process, and calls done if they end before Shutdown does. It does not block.
+// ResumeUpdates continues the retries of an earlier process, and calls done if its passes end before Shutdown does. It does not block.
 // It calls onProgress, also after done, when records have finished whose content must leave the file.
 func (h *Handler) ResumeUpdates(records []FileRecord, onProgress, done func()) {
-	replays := make([]replay, len(records))
+	replays := make([]*replay, len(records))
 	for index, record := range records {
-		replays[index].record = record
+		replays[index] = &replay{record: record}
 	}
-	h.setReplays(replays)
-	p := &replayer{handler: h, limitBytes: int64(min(h.config.Gate.GetCapacityBytes()/replayShare, maxReplayBytes))}
-	passesEnded := make(chan struct{})
-	go h.reportProgress(len(records), passesEnded, onProgress)
+	h.mutex.Lock()
+	h.replays = replays
+	h.mutex.Unlock()
+	p := &replayer{handler: h, limitBytes: h.getReplayLimitBytes()}
+	go h.reportProgress(len(records), onProgress)
 	go func() {
-		defer close(passesEnded)
-		// A held update may depend on any other record, so the records are discarded only after a pass
-		// with the whole Limits.RetryTimeout has stored nothing. The shorter passes keep the records
-		// that must wait from delaying the others for that long.
-		for divisor := time.Duration(replayTimeoutFactor * replayTimeoutFactor); divisor > 0; {
-			if !p.runPass(replays, h.config.Limits.RetryTimeout/divisor) {
+		// The records that have had their retries would delay the others in each pass.
+		var interrupted, retained []*replay
+		for _, r := range replays {
+			if header, err := r.record.readHeader(); err == nil && header.IsRetained {
+				retained = append(retained, r)
+			} else {
+				interrupted = append(interrupted, r)
+			}
+		}
+		h.addRetained(h.newRetainedRecords(retained)...)
+		// A held update may depend on any other record, so the passes end only after one with the whole
+		// Limits.RetryTimeout has stored nothing. The shorter passes keep the records that must wait
+		// from delaying the others for that long.
+		for divisor := time.Duration(firstPassDivisor); divisor > 0; {
+			if !p.runPass(interrupted, h.config.Limits.RetryTimeout/divisor) {
 				divisor /= replayTimeoutFactor
 			}
 		}
+		remaining := h.newRetainedRecords(interrupted)
+		h.checkRetained(remaining)
+		h.addRetained(remaining...)
 		if h.ctx.Err() == nil {
-			// A document that does not fit into the memory budget may fit at the next start, and a read may succeed.
-			h.setReplays(slices.DeleteFunc(slices.Clone(replays), func(r replay) bool { return !r.wasOverloaded && !r.wasUnreadable }))
 			done()
 		}
 	}()
 }
 
-func (h *Handler) setReplays(replays []replay) {
+func (h *Handler) getReplayLimitBytes() int64 {
+	return int64(min(h.config.Gate.GetCapacityBytes()/replayShare, maxReplayBytes))
+}
+
+func (h *Handler) discardRecord(r *replay) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.replays = replays
+	r.record = FileRecord{}
 }
 
 // runPass lets each unfinished record wait up to timeout for its document, and for the dependencies of a batch.
-func (p *replayer) runPass(replays []replay, timeout time.Duration) (hasProgressed bool) {
+func (p *replayer) runPass(replays []*replay, timeout time.Duration) (hasProgressed bool) {
 	var workers sync.WaitGroup
 	memory := semaphore.NewWeighted(p.limitBytes)
-	for index := range replays {
-		r := &replays[index]
+	for _, r := range replays {
 		sizeBytes := min(r.record.memoryBytes+r.record.header.sizeBytes+replayConnectionBytes, p.limitBytes)
-		if r.hasAbandonedLoad {
+		if r.load.abandonedBytes > largeBatchBytes {
 			sizeBytes = p.limitBytes // Its document may fit only while no other one is loading.
 		}
 		if !r.isFinished() && memory.Acquire(p.handler.ctx, sizeBytes) == nil {
@@ -106,7 +123,7 @@ func (p *replayer) runPass(replays []replay, timeout time.Duration) (hasProgress
 				defer memory.Release(sizeBytes)
 				err := p.resumeConnection(r, timeout)
 				_, isInvalid := errors.AsType[*protocol.Error](err)
-				r.wasUnreadable = err != nil && !isInvalid && !errors.Is(err, ErrDamagedFile)
+				r.isInvalid = isInvalid || errors.Is(err, ErrDamagedFile)
 				if err != nil {
 					p.handler.config.Logger.Warn("a saved y-websocket update is unreadable", "error", err)
 				}
@@ -124,12 +141,11 @@ func (p *replayer) resumeConnection(r *replay, timeout time.Duration) error {
 	if err != nil {
 		return err
 	}
-	r.wasOverloaded = false
 	for remaining := timeout; remaining > 0 && h.ctx.Err() == nil; {
 		if h.config.CheckHealth() == nil && h.config.Gate.AdmitRequest(admission.Read, 0) == nil {
 			startedAt := time.Now()
-			err := p.attemptBatches(r, &header, remaining)
-			if remaining -= time.Since(startedAt); err != nil || r.isFinished() || remaining <= 0 {
+			mayRepeat, err := p.attemptRecord(r, &header, remaining)
+			if remaining -= time.Since(startedAt); err != nil || r.isFinished() || remaining <= 0 || !mayRepeat {
 				return err
 			}
 			remaining -= heldCheckInterval
@@ -142,10 +158,23 @@ func (p *replayer) resumeConnection(r *replay, timeout time.Duration) error {
 	return nil
 }
 
+// attemptRecord holds the document's room during attemptBatches. A document that barely fits gets one attempt in each pass.
+func (p *replayer) attemptRecord(r *replay, header *UnstoredUpdates, timeout time.Duration) (mayRepeat bool, err error) {
+	acquired := p.acquireRoom(header.DocumentID, r.load)
+	if acquired == nil {
+		return false, nil
+	}
+	defer p.handler.releaseRoom(acquired)
+	if !acquired.failure.Load().GetRetryable() {
+		err = p.attemptBatches(r, header, timeout)
+	}
+	r.load.recordResult(acquired)
+	return !p.isRetention && r.load.failureCount < exclusiveFailureCount && !acquired.isLoadedWithoutHeadroom(), err
+}
+
 // attemptBatches ends at the first batch that is not stored. The document is neither loaded again nor compacted between batches.
 func (p *replayer) attemptBatches(r *replay, header *UnstoredUpdates, timeout time.Duration) error {
 	h := p.handler
-	defer h.releaseRoom(h.acquireRoom(header.DocumentID))
 	h.compactor.addWriter(header.DocumentID)
 	defer h.compactor.removeWriter(header.DocumentID)
 	for {
@@ -169,14 +198,17 @@ func (p *replayer) attemptBatch(r *replay, header *UnstoredUpdates, timeout time
 		Editor: true, IsBot: header.IsBot, KeepsDeleted: header.KeepsDeleted,
 	})
 	c.sequencer.retryTimeout = timeout
-	defer func() {
-		r.wasOverloaded = r.wasOverloaded || c.room.failure.Load().GetCode() == protocol.CodeOverloaded
-		r.hasAbandonedLoad = r.hasAbandonedLoad || c.room.abandonedBytes.Load() > largeBatchBytes
-	}()
+	if p.isRetention {
+		c.sequencer.retryTimeout = shortDependencyTimeout
+	}
 	defer c.closeDocument()
 	defer c.closeWithError(nil)
+	ready := c.member.becameCurrent
+	if c.room.isLoadedWithoutHeadroom() {
+		ready = c.room.loadEnded // The room's own memory may keep the session from opening.
+	}
 	select {
-	case <-c.member.becameCurrent:
+	case <-ready:
 		c.closeWithError(nil) // The updates of an open connection would wait for admission without a timeout.
 		return p.replayBatch(r, c, header)
 	case <-c.socket.Context().Done():
@@ -184,9 +216,7 @@ func (p *replayer) attemptBatch(r *replay, header *UnstoredUpdates, timeout time
 	case <-h.ctx.Done():
 	}
 	if c.isRefused.Load() {
-		h.mutex.Lock()
-		r.record = FileRecord{}
-		h.mutex.Unlock()
+		h.discardRecord(r)
 	}
 	return nil
 }
@@ -220,22 +250,25 @@ func (p *replayer) replayBatch(r *replay, c *connection, header *UnstoredUpdates
 		err = replayUpdates(&rest.held, yjs.MessageUpdate)
 	}
 	c.finishBatch = func(unstored *UnstoredUpdates, isResumable bool) {
-		r.historyID = unstored.HistoryID
+		r.historyID, r.checkedSeq = unstored.HistoryID, c.sequencer.checkedSeq
 		switch storedCount := updateCount - len(unstored.Held); {
 		case c.appender.isDocumentFull && rest.getRemainingBytes() > 0:
 			if !r.isUnbatched {
-				r.isUnbatched = true
+				r.isUnbatched, r.checkedSeq = true, 0
 				p.hasProgressed.Store(true)
 			}
 		case !isResumable:
 			r.record = FileRecord{}
 		case err != nil || len(unstored.Accepted) > 0:
+			r.checkedSeq = 0
 		case storedCount == updateCount:
 			r.record, r.storedHeldCount = rest, 0
 			p.hasProgressed.Store(true)
 		case storedCount > r.storedHeldCount:
 			r.storedHeldCount = storedCount
 			p.hasProgressed.Store(true)
+		case r.isLastAttempt && c.room.failure.Load() == nil:
+			r.record = FileRecord{}
 		}
 	}
 	return err

@@ -1,11 +1,6 @@
 package yjsocket
 
-import (
-	"time"
-
-	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/format/wire"
-)
+import "time"
 
 const (
 	progressInterval = 2 * time.Second
@@ -15,17 +10,12 @@ const (
 
 // reportProgress calls onProgress whenever fewer than reportedCount records are unfinished. A finished
 // one may belong to a deleted document, whose content must not stay on disk.
-func (h *Handler) reportProgress(reportedCount int, passesEnded <-chan struct{}, onProgress func()) {
+func (h *Handler) reportProgress(reportedCount int, onProgress func()) {
 	for delay := progressInterval; reportedCount > 0; {
 		select {
 		case <-time.After(delay):
 		case <-h.ctx.Done():
 			return
-		}
-		select {
-		case <-passesEnded:
-			h.discardDeletedRecords()
-		default:
 		}
 		h.mutex.Lock()
 		count := len(h.listUnfinishedRecords())
@@ -39,34 +29,10 @@ func (h *Handler) reportProgress(reportedCount int, passesEnded <-chan struct{},
 	}
 }
 
-// discardDeletedRecords checks the records that are kept for the next start. It requires that the passes have ended.
-func (h *Handler) discardDeletedRecords() {
-	isDeleted := map[string]bool{}
-	for index := range h.replays {
-		r := &h.replays[index]
-		if r.isFinished() {
-			continue
-		}
-		header, err := r.record.readHeader()
-		if err != nil {
-			continue
-		}
-		if _, isKnown := isDeleted[header.DocumentID]; !isKnown {
-			_, failure := h.submitRequest(h.ctx, header.DocumentID, wire.NewLocateRequest())
-			isDeleted[header.DocumentID] = failure.GetCode() == protocol.CodeDeleted
-		}
-		if isDeleted[header.DocumentID] {
-			h.mutex.Lock()
-			r.record = FileRecord{}
-			h.mutex.Unlock()
-		}
-	}
-}
-
 // listUnfinishedRecords requires h.mutex.
 func (h *Handler) listUnfinishedRecords() (records []Record) {
-	for index := range h.replays {
-		if r := &h.replays[index]; !r.isFinished() {
+	for _, r := range h.replays {
+		if !r.isFinished() {
 			records = append(records, r.record)
 		}
 	}

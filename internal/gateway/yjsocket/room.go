@@ -49,6 +49,8 @@ type room struct {
 	abandonedBytes atomic.Int64
 	// exceedsCapacity is set if a reload that mayExceedBudget has failed, because a part of its document exceeds the whole budget.
 	exceedsCapacity atomic.Bool
+	// lacksHeadroom is set once the room has memory that only admitReload has granted.
+	lacksHeadroom atomic.Bool
 
 	// processInbox owns these fields. subscription is nil while the document does not exist.
 	subscription        service.Session

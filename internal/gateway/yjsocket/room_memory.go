@@ -54,10 +54,15 @@ func (r *room) chargeMemory(isAdmitted bool) (failure *protocol.Error) {
 		r.admittedBytes = sizeBytes
 	} else if r.admitReload(sizeBytes) {
 		r.memory.Resize(sizeBytes)
+		r.lacksHeadroom.Store(true)
 		failure = nil
 	}
 	r.handler.roomBytes.Add(int64(r.memory.GetSizeBytes() - previousBytes))
 	return failure
+}
+
+func (r *room) isLoadedWithoutHeadroom() bool {
+	return r.lacksHeadroom.Load() && r.isLoaded.Load() && r.failure.Load() == nil
 }
 
 // abandonLoad frees a history that no member has received. A connection with held updates would

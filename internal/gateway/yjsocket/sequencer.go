@@ -41,6 +41,8 @@ type sequencer struct {
 	// isAnswerDue is set while the client owes a sync step 2. The room sends the first sync step 1.
 	isAnswerDue bool
 	held        [][]byte
+	// checkedSeq is a seq at which retryHeld has found that the held updates lack a dependency, or 0.
+	checkedSeq uint64
 	// memory and timer are nil unless an update is held.
 	memory *capacity.Reservation
 	timer  *time.Timer
@@ -93,6 +95,11 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 	if sizeBytes > maxSmallHeldBytes && s.mustYieldEditMinimum(data) {
 		return capacity.ErrNoMemory
 	}
+	// An error would discard the messages that have waited for the load, so those need no headroom.
+	if c.isInputDelayed.Load() && computeHeldBytes(data) <= c.handler.config.Gate.GetFreeBytes(admission.Edit) {
+		s.memory.Resize(sizeBytes)
+		return nil
+	}
 	return s.memory.TryResize(sizeBytes)
 }
 
@@ -112,21 +119,27 @@ func (s *sequencer) checkHeld() {
 }
 
 // finish follows the connection's last message. The client offers what is discarded here when it reconnects.
-// The result has the sequencer's state, and the held updates whose retries Shutdown has ended or a replayer continues.
+// The result has the sequencer's state, and the updates that are still held unless the room has a terminal error.
 func (s *sequencer) finish() *UnstoredUpdates {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	closedAt := time.Now()
 	var spilled *spilledUpdates
 	if len(s.held) > 0 {
 		spilled = s.retryHeld()
 	}
-	unstored := &UnstoredUpdates{Claimed: s.claimed, IsOrdered: s.isOrdered, spilled: spilled}
-	if spilled != nil || len(s.held) > 0 && (s.connection.handler.ctx.Err() != nil || s.connection.finishBatch != nil) {
+	unstored := &UnstoredUpdates{ClosedAt: closedAt, Claimed: s.claimed, IsOrdered: s.isOrdered, spilled: spilled}
+	if spilled != nil || len(s.held) > 0 && s.mayRetryLater() {
 		s.connection.appender.recordHistory(s.room.inbox.historyID.Load())
 		unstored.Held = s.held
 	}
 	s.clearHeld()
 	return unstored
+}
+
+func (s *sequencer) mayRetryLater() bool {
+	failure := s.room.failure.Load()
+	return failure == nil || failure.Retryable || s.connection.handler.ctx.Err() != nil || s.connection.finishBatch != nil
 }
 
 // reserveHeld repeats a reservation that has failed in handleUpdate. excess covers the bytes that still do not fit.
@@ -268,6 +281,12 @@ func (r *room) extendVector(vector yjs.StateVector, update *yjs.Update) (extensi
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.history.document.ExtendVector(vector, update)
+}
+
+func (r *room) getSeq() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.history.seq
 }
 
 func (r *room) getStateVector() yjs.StateVector {

@@ -18,7 +18,10 @@ const (
 	maxRestoredCount = 8
 )
 
-var errSpillLimit = errors.New("maxSpillFileCount files are open")
+var (
+	errSpillLimit    = errors.New("maxSpillFileCount files are open")
+	errSpillDisabled = errors.New("Config.CreateSpillFile is nil")
+)
 
 // SpillFile is a temporary file whose space Close frees.
 type SpillFile interface {
@@ -53,6 +56,18 @@ type spilledUpdates struct {
 
 // spillUpdates must be followed by releaseUpdates, unless it fails.
 func (p *spiller) spillUpdates(updates [][]byte) (*spilledUpdates, error) {
+	spilled, err := p.spillContent(func(output io.Writer) error { return writeUpdates(output, updates) })
+	if err == nil {
+		spilled.updateCount, spilled.memoryBytes = len(updates), computeHeldBytes(updates...)
+	}
+	return spilled, err
+}
+
+// spillContent is spillUpdates for the output of write.
+func (p *spiller) spillContent(write func(io.Writer) error) (*spilledUpdates, error) {
+	if p.createFile == nil {
+		return nil, errSpillDisabled
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.current == nil || p.current.sizeBytes >= spillFileBytes {
@@ -67,15 +82,17 @@ func (p *spiller) spillUpdates(updates [][]byte) (*spilledUpdates, error) {
 		p.fileCount++
 	}
 	shared := p.current
-	content := fileRange{shared, shared.sizeBytes, computeFileBytes(updates)}
-	output := bufio.NewWriter(io.NewOffsetWriter(shared, content.offset))
-	if err := errors.Join(writeUpdates(output, updates), output.Flush()); err != nil {
+	section := io.NewOffsetWriter(shared, shared.sizeBytes)
+	output := bufio.NewWriter(section)
+	if err := errors.Join(write(output), output.Flush()); err != nil {
 		p.closeIfUnused(shared)
 		return nil, err
 	}
+	sizeBytes, _ := section.Seek(0, io.SeekCurrent) // Only invalid arguments fail.
+	content := fileRange{shared, shared.sizeBytes, sizeBytes}
 	shared.sizeBytes += content.sizeBytes
 	shared.referenceCount++
-	return &spilledUpdates{shared, content, len(updates), computeHeldBytes(updates...)}, nil
+	return &spilledUpdates{shared: shared, content: content}, nil
 }
 
 func (p *spiller) releaseUpdates(spilled *spilledUpdates) {

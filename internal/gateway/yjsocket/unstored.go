@@ -9,13 +9,17 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 )
 
-// UnstoredUpdates holds the updates of one connection whose retries Shutdown has ended. WriteRecords
+// UnstoredUpdates holds the updates of one connection whose retries Shutdown or a timeout has ended. WriteRecords
 // uses encoding/gob, so the fields must keep their names and types.
 type UnstoredUpdates struct {
 	DocumentID, Subject string
 	IsBot, KeepsDeleted bool
 	// HistoryID is the only history that may store the updates, or 0.
 	HistoryID uint64
+	// ClosedAt is when the retries of the closed connection started.
+	ClosedAt time.Time
+	// IsRetained is set if a timeout has ended them.
+	IsRetained bool
 	// Claimed and IsOrdered are those of the sequencer.
 	Claimed   yjs.StateVector
 	IsOrdered bool
@@ -36,7 +40,7 @@ func (a *appender) recordDiscarded(interrupted *[][]byte, edits ...[]byte) {
 	}
 }
 
-// finishWriting waits until the connection's updates are stored, discarded or available to ListUnstoredUpdates.
+// finishWriting waits until the connection's updates are stored, discarded, retained or available to ListUnstoredUpdates.
 func (c *connection) finishWriting() {
 	h, a := c.handler, c.appender
 	defer h.writerCount.Add(-1)
@@ -53,6 +57,13 @@ func (c *connection) finishWriting() {
 	}
 	unstored.DocumentID, unstored.Subject, unstored.HistoryID = c.room.documentID, c.subject, a.historyID
 	unstored.IsBot, unstored.KeepsDeleted = c.isBot, a.flags == getAppendFlags(true)
+	if isResumable && c.finishBatch == nil && h.ctx.Err() == nil {
+		h.retainUpdates(unstored, c.sequencer)
+		return
+	}
+	if !isResumable && unstored.spilled != nil {
+		h.spiller.releaseUpdates(unstored.spilled)
+	}
 
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -76,6 +87,9 @@ func (h *Handler) ListUnstoredUpdates(ctx context.Context) (records []Record) {
 	slices.SortStableFunc(h.unstored, func(a, b *UnstoredUpdates) int { return cmp.Compare(a.DocumentID, b.DocumentID) })
 	for _, unstored := range h.unstored {
 		records = append(records, unstored)
+	}
+	if h.ctx.Err() != nil {
+		records = append(records, h.retention.listRecords()...)
 	}
 	return records
 }

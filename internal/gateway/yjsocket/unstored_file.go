@@ -133,18 +133,27 @@ func ReadRecords(file io.ReaderAt, sizeBytes int64) (records []FileRecord, err e
 		return nil, ErrDamagedFile
 	}
 	for rest.sizeBytes > 0 {
-		var prefix recordPrefix
-		if err := binary.Read(rest.newReader(), binary.BigEndian, &prefix); err != nil {
+		var record FileRecord
+		if record, rest, err = rest.readRecord(); err != nil {
 			return nil, err
 		}
-		record := FileRecord{memoryBytes: prefix.MemoryBytes}
-		_, rest = rest.splitAt(int64(binary.Size(prefix)))
-		record.header, rest = rest.splitAt(prefix.HeaderBytes)
-		record.accepted, rest = rest.splitAt(prefix.AcceptedBytes)
-		record.held, rest = rest.splitAt(prefix.HeldBytes)
 		records = append(records, record)
 	}
 	return records, nil
+}
+
+// readRecord locates the first record of r.
+func (r fileRange) readRecord() (record FileRecord, rest fileRange, err error) {
+	var prefix recordPrefix
+	if err := binary.Read(r.newReader(), binary.BigEndian, &prefix); err != nil {
+		return record, r, err
+	}
+	record.memoryBytes = prefix.MemoryBytes
+	_, rest = r.splitAt(int64(binary.Size(prefix)))
+	record.header, rest = rest.splitAt(prefix.HeaderBytes)
+	record.accepted, rest = rest.splitAt(prefix.AcceptedBytes)
+	record.held, rest = rest.splitAt(prefix.HeldBytes)
+	return record, rest, nil
 }
 
 func (r FileRecord) readHeader() (header UnstoredUpdates, err error) {

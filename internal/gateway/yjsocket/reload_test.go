@@ -1,7 +1,6 @@
 package yjsocket_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/yjsocket"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -34,16 +32,14 @@ func sendToFailingRoom(t *testing.T, limits yjsocket.Limits, state yjs.StateVect
 	return f, loop
 }
 
-// journal/bug-waiting-room-exceeds-budget.md
 func TestRoomDoesNotWaitForADependencyBeyondTheBudget(t *testing.T) {
 	const retryTimeout = 10 * time.Second
 	f, loop := sendToFailingRoom(t, yjsocket.Limits{RetryTimeout: retryTimeout}, yjs.StateVector{1: 4}, laterChanges["replacement"])
 	isOverBudget := func() bool { return loop.GetReservedBytes(admission.Read) > smallBudgetBytes }
 	require.Eventually(t, func() bool { return isOverBudget() || f.GetYjsHandler().CountWriters() == 0 }, retryTimeout+testTimeout, time.Millisecond)
 	time.Sleep(retryTimeout * 3 / 4)
-	var symptom error
-	if isOverBudget() {
-		symptom = errors.New("a room without a client still exceeds the budget after its reload")
-	}
-	knownbug.AllowFailure(t, symptom)
+	require.False(t, isOverBudget(), "a room without a client still exceeds the budget after its reload")
+	loop.SetMemory(1<<30, 0)
+	f.appendWithoutGateway(offlineEdit)
+	f.waitForSeq(4)
 }
