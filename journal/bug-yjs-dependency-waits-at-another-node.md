@@ -19,5 +19,6 @@ A kept record of a deleted document is found within a minute instead of 2 s.
 
 **Open.** A dependency may never come, so no finite store can keep every such update. A record takes 512 bytes of that memory, and also its content if the disk has less than 2 GiB free.
 Beyond the limit the oldest are discarded with a warning, for which `TestRetainedChangesWithoutDiskSpaceTakeABoundedShareOfMemory` is expected to fail. Like a held update, a retained one does not survive a crash.
+A stop on a full disk omits retained records if they would keep newer ones from fitting into `YJS_RESERVE`.
 
 **Tests.** `TestHeldChangeWaitsForADependencyThatAnotherNodeDelays`, and those of `retained_test.go` in `internal/gateway/yjsocket`.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -107,13 +108,27 @@ func (n *node) saveYjsUpdates(canUseReserve bool) (recordCount int) {
 		writeRecords := func(file io.Writer) error { return yjsocket.WriteRecords(file, unstored) }
 		err = storage.WriteFile(n.platform.FS, n.getYjsUpdatesPath(), writeRecords)
 		if canUseReserve && errors.Is(err, storage.ErrDiskFull) {
-			err = n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), writeRecords)
+			err = n.writeYjsReserve(unstored)
 		}
 	}
 	if err != nil {
 		n.logger.Error("the file of unstored y-websocket updates was not updated", "error", err)
 	}
 	return len(unstored)
+}
+
+// writeYjsReserve omits the records that have had their retries, if not all fit.
+func (n *node) writeYjsReserve(records []yjsocket.Record) error {
+	err := n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), func(file io.Writer) error { return yjsocket.WriteRecords(file, records) })
+	if !errors.Is(err, storage.ErrDiskFull) {
+		return err
+	}
+	interrupted := slices.DeleteFunc(slices.Clone(records), yjsocket.IsRetained)
+	if len(interrupted) == 0 || len(interrupted) == len(records) {
+		return err
+	}
+	n.logger.Warn("retained y-websocket updates exceed the reserve, and are discarded", "connection_count", len(records)-len(interrupted))
+	return n.writeYjsReserve(interrupted)
 }
 
 // openYjsUpdates returns no records unless the checksum of the whole file is correct. They are valid until closeFile.

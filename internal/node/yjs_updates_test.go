@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"log/slog"
 	"os"
 	"syscall"
 	"testing"
@@ -50,4 +51,19 @@ func TestReadErrorKeepsTheFileOfYjsUpdates(t *testing.T) {
 	require.NoError(t, os.Symlink(yjsUpdatesFileName, n.getYjsUpdatesPath()))
 	require.ErrorIs(t, n.resumeYjsUpdates(), syscall.ELOOP)
 	require.FileExists(t, n.getYjsUpdatesPath())
+}
+
+func TestRetainedYjsUpdatesLeaveTheReserveToInterruptedOnes(t *testing.T) {
+	n := &node{config: &config.Config{DataDirectory: t.TempDir()}, platform: Platform{FS: storage.DiskFS}, logger: slog.New(slog.DiscardHandler)}
+	var encoded bytes.Buffer
+	require.NoError(t, yjsocket.WriteRecords(&encoded, []yjsocket.Record{
+		&yjsocket.UnstoredUpdates{DocumentID: "a", IsRetained: true, Held: [][]byte{make([]byte, yjsReserveBytes)}},
+	}))
+	retained, err := yjsocket.ReadRecords(bytes.NewReader(encoded.Bytes()), int64(encoded.Len()))
+	require.NoError(t, err)
+	require.NoError(t, n.getYjsReserve().Allocate())
+	require.NoError(t, n.writeYjsReserve([]yjsocket.Record{retained[0], &yjsocket.UnstoredUpdates{DocumentID: "b", Held: [][]byte{[]byte("keystroke")}}}))
+	content, err := os.ReadFile(n.getYjsUpdatesPath())
+	require.NoError(t, err)
+	require.Contains(t, string(content), "keystroke")
 }

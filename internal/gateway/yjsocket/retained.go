@@ -143,6 +143,16 @@ func (h *Handler) removeRetained(isRemoved func(*retainedRecord) bool) (count in
 	return len(removed)
 }
 
+// IsRetained reports UnstoredUpdates.IsRetained for a result of ListUnstoredUpdates.
+func IsRetained(record Record) bool {
+	saved, isSaved := record.(FileRecord)
+	if !isSaved {
+		return false
+	}
+	header, err := saved.readHeader()
+	return err == nil && header.IsRetained
+}
+
 // listRecords omits the records of ResumeUpdates. It requires Handler.mutex.
 func (t *retention) listRecords() (records []Record) {
 	t.mutex.Lock()
