@@ -137,7 +137,7 @@ func (q *quarantine) reportBatch(keys []string) {
 func (q *quarantine) releaseReplicas(key string, record *wire.Record) {
 	e := q.engine
 	remaining := slices.DeleteFunc(q.states[key], func(state *wire.ReplicaState) bool {
-		if !e.permitsErasure(key, record.GetConfiguration(), state, e.env.BootID) {
+		if !e.permitsErasure(key, record.GetConfiguration(), state, e.getLastActiveBootID(state)) {
 			return false
 		}
 		// From now on the pointer, or a later replica, keeps a late transfer from creating this one again.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/disk"
@@ -77,6 +78,12 @@ func (e *Engine) permitsErasure(key string, configuration *wire.Configuration, s
 	own := state.Record.Configuration
 	return excludesReplica(configuration, state) && (configuration.GroupId == own.GroupId || location.HasReplacedGroup(configuration, own) ||
 		!e.handler.MayHaveServedAfter(key, configuration, activeBootID))
+}
+
+// getLastActiveBootID returns the last boot in which the unregistered or quarantined replica with state may have served.
+// A reinstatement or damage in the catalog discards RecoveredBootId, which may have been that of this boot.
+func (e *Engine) getLastActiveBootID(state *wire.ReplicaState) uint64 {
+	return cmp.Or(state.RecoveredBootId, e.env.BootID)
 }
 
 // excludesReplica is false for a configuration of an earlier generation, whose deletion or removal a revival has superseded.

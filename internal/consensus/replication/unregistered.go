@@ -70,7 +70,7 @@ func (e *Engine) SuspendUnregistered(key string, groupID uint64, registered *wir
 	// The stored state is the one that a restart would load.
 	encoded, _ := e.env.Disk.Get(disk.TableReplicaState.Key(key))
 	stored := disk.Decode[wire.ReplicaState](encoded)
-	stored.RecoveredBootId, stored.ClosedTerm = 0, nil
+	stored.RecoveredBootId, stored.ClosedTerm = state.RecoveredBootId, nil
 	e.unregistered.trackReplica(key, stored)
 	e.env.Disk.Set(makeUnregisteredKey(key, stored), disk.Encode(stored))
 	e.deleteState(key, state)
@@ -153,6 +153,7 @@ func (u *unregisteredReplicas) reinstateReplica(key string, registered *wire.Rec
 	}
 	u.removeState(key, state)
 	e.env.Disk.Delete(disk.TableForwarding.Key(key))
+	state.RecoveredBootId = 0
 	e.createState(key, state)
 	e.handler.HandleUnrecovered()
 }
@@ -170,7 +171,7 @@ func (u *unregisteredReplicas) removeState(key string, state *wire.ReplicaState)
 // group erases none, because an operator who revives or restores that group has not chosen to discard this one.
 func (u *unregisteredReplicas) eraseExcluded(key string, record *wire.Record) {
 	for _, state := range u.states[key] {
-		if configuration := record.GetConfiguration(); u.engine.permitsErasure(key, configuration, state, u.engine.env.BootID) &&
+		if configuration := record.GetConfiguration(); u.engine.permitsErasure(key, configuration, state, u.engine.getLastActiveBootID(state)) &&
 			(configuration.Deleted || configuration.GroupId == state.Record.Configuration.GroupId) {
 			u.removeState(key, state)
 			u.engine.env.Disk.EraseRange(storageID(state.StorageId).getBounds())

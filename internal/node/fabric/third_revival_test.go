@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/knownbug"
@@ -155,6 +156,60 @@ func TestUnregisteredReplicaIsErasedAfterItsNodeMissedADeletionAndARevival(t *te
 	c.deleteBeforeRevival(areas[0])
 	node.Start()
 	c.RunFor(time.Minute)
+	require.Empty(t, listNames(c.listUnregisteredHolders()))
+}
+
+func TestQuarantinedReplicaIsErasedAfterItsNodeMissedADeletionAndARevival(t *testing.T) {
+	c, older, newer := missTwoCreations(t)
+	older.mountDisks(3)
+	newer.mountDisks(3)
+	node := c.listUnregisteredHolders()[0]
+	node.Disk.InjectDamage(disk.ReplicaData)
+	node.Disk.Scrub()
+	c.RunFor(time.Minute)
+	require.Equal(t, 1, countQuarantined(node))
+	c.syncDisk(node)
+	node.Crash()
+	c.deleteBeforeRevival(c.GetSiteIndex(older.nodes[0]))
+	node.Start()
+	c.RunFor(time.Minute)
+	require.Zero(t, countQuarantined(node))
+}
+
+func TestUnregisteredReplicaThatHasServedSinceADeletionSurvivesRestarts(t *testing.T) {
+	runWithMissedTombstoneOrRestore(t, func(t *testing.T, c *cluster, older, newer missedDisks) {
+		holders, healPartition := c.reviveShardAThirdTime(older, newer)
+		c.restartAllNodes()
+		healPartition()
+		for range 2 {
+			c.RunFor(time.Minute)
+			c.syncDisks(holders)
+			c.restartAllNodes()
+		}
+		c.RunFor(time.Minute)
+		require.Subset(t, listNames(append(c.listHolders(), c.listUnregisteredHolders()...)), listNames(holders))
+	})
+}
+
+func TestReplicaThatWasActiveAtARevivalIsErasedAfterItsNodeMissedADeletion(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	areas, rollBack := c.listAreasWithoutShard(), c.prepareRegistrationLoss()
+	c.appendEdits(areas[0], 1, "old")
+	c.RunFor(time.Minute)
+	holders := c.listHolders()
+	partition := c.Block(func(from, to *world.Node) bool {
+		return slices.Contains(holders, from) != slices.Contains(holders, to)
+	})
+	rollBack(holders)
+	c.appendEdits(areas[1], 1, "new")
+	c.RunFor(time.Minute)
+	c.prepareShardRollback()()
+	c.reviveHomeShard()
+	c.RunFor(time.Minute)
+	c.deleteBeforeRevival(areas[1])
+	partition.Heal()
+	c.RunFor(time.Minute)
+	c.requireDeletedAtAllNodes()
 
 	var symptom error
 	if names := listNames(c.listUnregisteredHolders()); len(names) > 0 {
