@@ -12,9 +12,35 @@ at the end of its `recovered_boot_id`. A missing item of that history keeps the 
 
 **Cost.** Once a node knows of a revival, it stores 30 bytes for each boot and about 50 for each revival of a shard, and never removes them.
 
-**Still open.** An unregistered or quarantined replica counts as active in the present boot. If its node is down from before the ID's deletion until after another revival,
-the content stays until the disk is wiped. A fix needs a stored field for the boot of the suspension, and was not tried.
-A replica is also kept if it was active when its node learned of the revival, and had missed the deletion.
+**Test.** `TestReplicaOfADeletedIDIsErasedAfterRestartsWithoutItsHomeShard` fails without the fix.
 
-**Tests.** `TestReplicaOfADeletedIDIsErasedAfterRestartsWithoutItsHomeShard` fails without the fix.
-`TestUnregisteredReplicaIsErasedAfterItsNodeMissedADeletionAndARevival` is expected to fail.
+## An unregistered or quarantined replica
+
+**Symptom.** If its node was down from before the ID's deletion until after another revival, the content stayed until the disk was wiped.
+
+**Cause.** Such a replica counted as active in the present boot, and a suspension discarded its `recovered_boot_id`.
+
+**Fix.** It keeps that ID until it is reinstated, so the rule for a recovering replica applies. A replica without one still counts as active. The fix has no cost.
+
+**Tests.** `TestUnregisteredReplicaIsErasedAfterItsNodeMissedADeletionAndARevival` and `TestQuarantinedReplicaIsErasedAfterItsNodeMissedADeletionAndARevival` fail without the fix.
+
+## A replica that was active at a revival
+
+This case is open.
+
+**Symptom.** A node is cut off while a revival misses its document, the ID is created again and deleted, and a second revival follows. It does not restart, and keeps the replica as unregistered.
+
+**Attempt.** A build let every tombstone of a higher generation erase another group. That removed the symptom, and erased acknowledged edits in
+`TestReturnedTombstoneOrRestoreDoesNotEraseARestartedDocument` and `TestUnregisteredReplicaThatHasServedSinceADeletionSurvivesRestarts`.
+
+**Why the home shard cannot prove it.** The shard knows whether it regained a tombstone or always had it, but that is not enough. Revival 1 misses group A, and the ID is created again and deleted with tombstone T. Two histories follow:
+
+| history | correct outcome |
+|---|---|
+| A's nodes are cut off throughout. Revival 2 uses a survivor that has T | Erase A |
+| Revival 2 uses a survivor without T. A is registered again and acknowledges edits. Its nodes are cut off, the others start on disks from before revival 2, and the next revival, whose [number is 2 again](bug-repeated-restore-gives-two-owners.md), uses a survivor that has T | Keep A, whose edits follow the deletion |
+
+In both, the shard has generation 2 and has always had T, and A's nodes have an active replica and the entry of revival 2. Telling them apart needs a mark that each replica stores before it serves
+after a revival. That was not built: disks of the releases lack it, and a missing mark would erase acknowledged edits.
+
+**Test.** `TestReplicaThatWasActiveAtARevivalIsErasedAfterItsNodeMissedADeletion` is expected to fail. It runs in the simulator, and the case was not run on real processes.
