@@ -154,3 +154,22 @@ describe("a subdocument is edited and reloaded many times offline", () => {
     expect(pendingCount).toBeLessThan(3 * editCount),
   );
 });
+
+describe("a provider with a store reconnects after it has unloaded an unsaved subdocument", () => {
+  let isSaved: boolean;
+  beforeEach(async () => {
+    const [doc, store] = [new Y.Doc(), new FixedStore(getDocumentId(), [])];
+    const getToken = (id: string) =>
+      id === getDocumentId() ? "" : Promise.reject(new Error("unavailable"));
+    const client = createClient({ sites: selectSite(getCluster()), store, getToken });
+    const provider = new YjsProvider(client, getDocumentId(), doc);
+    await changeInstances(doc, [insertText]);
+    provider.disconnect();
+    provider.connect();
+    await provider.waitSynced();
+    await provider.session.waitSaved();
+    ({ isSaved } = provider.state);
+    doc.destroy();
+  });
+  test.fails("its edit counts as unsaved", () => expect(isSaved).toBe(false));
+});

@@ -91,8 +91,7 @@ test("a nested draft survives a move of its parent in the transaction that adds 
   expect(getPages(getPages(doc).get("moved")!).get("nested")!.getText().toJSON()).toBe("draft");
 });
 
-// journal/bug-disconnect-forgets-unloaded-subdocument.md
-test.fails("a provider reconnects after it has unloaded an unsaved subdocument", async () => {
+test("a provider reconnects after it has unloaded an unsaved subdocument", async () => {
   const { client, doc, provider } = openEditor();
   client.setSites([]);
   const page = addPage(doc, "moved");
@@ -165,5 +164,27 @@ test.each(["before", "after"])(
     await provider.waitSynced();
     expect(map.toJSON()).toEqual({ first: 1, second: 2, third: 3 });
     await provider.waitSaved();
+  },
+);
+
+test.each(["before disconnect", "before connect", "after connect"])(
+  "a subdocument that is loaded again %s has its draft",
+  async (order) => {
+    const { client, doc, provider } = openEditor();
+    client.setSites([]);
+    const getPage = () => getPages(doc).get("moved")!;
+    addPage(doc, "moved").getText().insert(0, "draft");
+    getPage().destroy();
+    if (order === "before disconnect") getPage().load();
+    await waitForTask();
+    provider.disconnect();
+    if (order === "before connect") getPage().load();
+    provider.connect();
+    getPage().load();
+    await waitForTask();
+    getPage().getText().insert(5, " continued");
+    client.setSites(selectSite(getCluster()));
+    await provider.waitSaved();
+    expect(await readMovedText()).toBe("draft continued");
   },
 );

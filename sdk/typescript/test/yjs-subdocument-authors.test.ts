@@ -41,14 +41,14 @@ class RecordingStore implements EditStore {
 }
 
 /** Returns an offline provider with the first user's draft. Without `account.user`, getToken fails. */
-async function openDraft() {
+async function openDraft(hasStore = true) {
   const tokens: Record<string, string> = {};
   for (const sub of ["first", "second"])
     tokens[sub] = await signToken({ sub, prefix: "", permissions: ["admin"] });
   const account: { user?: string } = { user: "first" };
   const getToken = () => tokens[account.user!] ?? Promise.reject(new Error("offline"));
   const [store, doc] = [new RecordingStore(), new Y.Doc()];
-  const client = createClient({ sites: [], getToken, store });
+  const client = createClient({ sites: [], getToken, store: hasStore ? store : null });
   onTestFinished(() => doc.destroy());
   const provider = new YjsProvider(client, getDocumentId(), doc);
   const pages = doc.getMap<Y.Doc>("pages");
@@ -133,6 +133,21 @@ test("the second user's typing in the transaction of a move is stored as that us
   pages.doc!.transact(() => replacePage("moved").insert(0, "typed"));
   await waitForTask();
   expect(store.listAuthors("typed")).toEqual(["second"]);
+});
+
+test("an unloaded instance that outlasts disconnect refuses the next user's token", async () => {
+  const { account, provider, pages } = await openDraft(false);
+  account.user = undefined;
+  const page = pages.set("other", new Y.Doc());
+  page.getText().insert(0, "typed");
+  page.destroy();
+  provider.disconnect();
+  account.user = "second";
+  provider.connect();
+  await expect.poll(() => provider.state.error?.code).toBe("permission_denied");
+  provider.disconnect();
+  provider.connect();
+  expect(provider.state.error).toBeUndefined();
 });
 
 // journal/bug-subdocument-edit-has-previous-author.md

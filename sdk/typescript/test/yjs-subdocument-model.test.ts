@@ -29,7 +29,15 @@ function listEntries(parent: Y.Doc, depth = 1): Entry[] {
   ]);
 }
 
-test.each(SEEDS)("every edit of a subdocument is stored at isSaved, seed %i", async (seed) => {
+test.each(SEEDS)("every edit of a subdocument is stored at isSaved, seed %i", (seed) =>
+  runSequence(seed, false),
+);
+
+test.each(SEEDS)("that also holds across disconnect and connect, seed %i", (seed) =>
+  runSequence(seed, true),
+);
+
+async function runSequence(seed: number, hasReconnects: boolean): Promise<void> {
   const random = prng.create(seed);
   const { client, doc: root, provider } = openEditor();
   client.setSites([]);
@@ -70,6 +78,11 @@ test.each(SEEDS)("every edit of a subdocument is stored at isSaved, seed %i", as
         changePage(entry);
       }),
   ];
+  if (hasReconnects)
+    actions.push(() => {
+      provider.disconnect();
+      provider.connect();
+    });
   addPage(root);
   addPage(root);
   for (let step = 0; step < STEP_COUNT; step++) {
@@ -87,4 +100,4 @@ test.each(SEEDS)("every edit of a subdocument is stored at isSaved, seed %i", as
     expect(storedKeys, guid).toEqual(new Set(expectedKeys));
   });
   await Promise.all(checks);
-});
+}

@@ -85,10 +85,12 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     const context = { client, readOnly, origin: this, reportWarning };
     doc.off("update", this.recordUntrackedChange);
     const sync = new DocumentSync(context, documentId, doc, handleChange, this.hasLocalChanges);
+    const childContext = { ...context, rootSession: sync.session };
     this.binding = {
       sync,
       subdocuments: subdocuments
-        ? new Subdocuments({ ...context, rootSession: sync.session }, documentId, doc, handleChange)
+        ? (this.binding?.subdocuments?.reconnect(childContext) ??
+          new Subdocuments(childContext, documentId, doc, handleChange))
         : undefined,
       awareness: new AwarenessBinding(sync.session, this.awareness, reportWarning),
     };
@@ -131,7 +133,9 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     const binding = this.phase === "open" ? this.binding : undefined;
     this.phase = nextPhase;
     binding?.sync.destroy();
-    binding?.subdocuments?.destroy();
+    if (nextPhase === "disconnected") binding?.subdocuments?.disconnect();
+    else binding?.subdocuments?.destroy();
+    if (this.phase === "destroyed") this.binding?.subdocuments?.closeRetainedChildren();
     binding?.awareness.destroy();
     this.emitChanges();
   }

@@ -51,6 +51,18 @@ export class Subdocument {
     return this.sync?.hasOwnChanges ?? !this.state.isSaved;
   }
 
+  /** Its session may still save changes that are neither in the root's tree nor in a store. */
+  get hasOnlyCopy(): boolean {
+    const { sync, isUnloaded, failure } = this;
+    if (!sync || sync.session.persistence || !isUnloaded) return false;
+    return !failure && !sync.state.refusal && sync.hasOwnChanges;
+  }
+
+  /** Keeps a session without a token from taking that of the provider's next user. */
+  pinSubject(): void {
+    if (this.sync) this.sync.session.subject ??= this.context.rootSession.subject;
+  }
+
   readonly startSync = (): void => {
     if (!this.sync && !this.failure) this.createSync();
   };

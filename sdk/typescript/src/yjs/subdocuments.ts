@@ -12,9 +12,11 @@ export class Subdocuments {
   private readonly unloadedChildren = new Set<Subdocument>();
   /** The transactions that were running when their subdocument was unloaded. Yjs still appends to each array. */
   private readonly unreportedTransactions = new Set<Y.Transaction[]>();
+  /** Set from a `disconnect` that has left some children open, until `reconnect`. */
+  private retainedChildren?: Subdocument[];
 
   constructor(
-    private readonly context: SubdocumentContext,
+    private context: SubdocumentContext,
     private readonly rootDocumentId: string,
     private readonly root: Y.Doc,
     private readonly handleChange: () => void,
@@ -37,10 +39,40 @@ export class Subdocuments {
     return merged;
   }
 
+  /** Closes all children except the unloaded ones whose changes are in no store. */
+  disconnect(): void {
+    this.flushUnreportedChildren();
+    const retained = [...this.unloadedChildren].filter((child) => child.hasOnlyCopy);
+    for (const child of retained) child.pinSubject();
+    this.closeChildren(retained);
+    if (retained.length > 0) this.retainedChildren = retained;
+  }
+
+  /** Continues with `context` if `disconnect` has retained children, and otherwise returns undefined. */
+  reconnect(context: SubdocumentContext): this | undefined {
+    const { retainedChildren } = this;
+    if (!retainedChildren) return undefined;
+    this.retainedChildren = undefined;
+    this.context = context;
+    for (const child of this.children.values())
+      if (!retainedChildren.includes(child)) this.forgetChild(child);
+    this.watchDocument(this.root);
+    return this;
+  }
+
   destroy(): void {
     this.flushUnreportedChildren();
+    this.closeChildren([]);
+  }
+
+  /** Closes the children that `disconnect` has left open. */
+  closeRetainedChildren(): void {
+    for (const child of this.retainedChildren?.splice(0) ?? []) child.destroy();
+  }
+
+  private closeChildren(retained: Subdocument[]): void {
     for (const doc of [this.root, ...this.children.keys()]) doc.off("subdocs", this.handleSubdocs);
-    for (const child of this.children.values()) child.destroy();
+    for (const child of this.children.values()) if (!retained.includes(child)) child.destroy();
   }
 
   private watchDocument(doc: Y.Doc): void {
@@ -180,10 +212,14 @@ export class Subdocuments {
   }
 
   private removeChild(child: Subdocument): void {
+    this.forgetChild(child);
+    child.destroy();
+  }
+
+  private forgetChild(child: Subdocument): void {
     this.children.delete(child.doc);
     this.busyChildren.delete(child);
     this.unloadedChildren.delete(child);
-    child.destroy();
   }
 }
 
