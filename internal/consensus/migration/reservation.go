@@ -100,13 +100,32 @@ func (m *Migrator) HandleReserve(from *link.Peer, message *wire.Message) {
 			reply(nil, err)
 			return
 		}
-		followers := m.handler.ChooseFollowers(message.Key, int(request.FollowerCount), request.Holders)
+		m.reserveFollowers(message.Key, request, reply)
+	})
+}
+
+// reserveFollowers chooses the followers that request asks for, and chooses again if one refuses the size.
+func (m *Migrator) reserveFollowers(key string, request *wire.Reserve, done func([]*wire.Member, error)) {
+	// No refusal of these attempts expires before deadline, so each attempt excludes another node.
+	deadline := m.env.Clock.Now() + sizeRefusalLifetime
+	hasRefusedSize := func(node *wire.Node) bool { return m.HasRefusedSize(key, node) }
+	var startAttempt func(lastError error)
+	startAttempt = func(lastError error) {
+		followers := m.handler.ChooseFollowers(key, int(request.FollowerCount), request.Holders)
 		if len(followers) < int(request.FollowerCount) {
-			reply(nil, fmt.Errorf("%d other failure domains are reachable, and %d are needed", len(followers), request.FollowerCount))
+			done(nil, cmp.Or(lastError, fmt.Errorf("%d other failure domains are reachable, and %d are needed", len(followers), request.FollowerCount)))
 			return
 		}
-		m.Reserve(message.Key, followers, withoutFollowers(request), reply)
-	})
+		candidates := slices.DeleteFunc(slices.Clone(followers), hasRefusedSize)
+		m.Reserve(key, followers, withoutFollowers(request), func(members []*wire.Member, err error) {
+			if err != nil && slices.ContainsFunc(candidates, hasRefusedSize) && m.env.Clock.Now() < deadline {
+				startAttempt(err)
+			} else {
+				done(members, err)
+			}
+		})
+	}
+	startAttempt(nil)
 }
 
 func (m *Migrator) admitReplica(key string, request *wire.Reserve, done func(error)) {

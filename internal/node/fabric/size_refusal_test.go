@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
@@ -107,11 +106,6 @@ func TestMoveChoosesOtherFollowersAfterARefusedSize(t *testing.T) {
 	c.moveDocument(0)
 	c.RunFor(time.Minute)
 	follower.Do(func() { getFabric(follower).SetSpareDiskBytes(largeDocumentBytes / 2) })
-	failure := c.submitRequest(0, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: getSiteName(targetSiteIndex)}}}).Error
-	var symptom error
-	if failure != nil && !failure.IsRetryable() {
-		symptom = errors.New(failure.Message)
-	}
 	c.moveDocument(targetSiteIndex)
-	knownbug.ExpectFailure(t, symptom)
+	require.NotContains(t, c.listRankedReplicas(), follower)
 }
