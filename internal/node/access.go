@@ -120,4 +120,5 @@ func (n *node) publishAccess() {
 	n.access.clientRefusal.Store(client)
 	n.access.adminRefusal.Store(operator)
 	n.access.isUnclaimed.Store(client == refusalNotInitialized)
+	n.fabric.Operations().SetLacksTokenKeys(n.access.missingKeys != nil || n.secrets.verifier.LacksKeys())
 }

@@ -48,6 +48,7 @@ type Manager struct {
 	statusWaiters []func(*wire.ClusterStatus)
 	// linkCheckWaiters share the next round of probes of checkLinks.
 	linkCheckWaiters []func()
+	lacksTokenKeys   bool
 }
 
 // NewManager returns a manager, which is idle until a command arrives.

@@ -25,6 +25,7 @@ const (
 	StateStopping    = "stopping"
 	StateFull        = "full"
 	StateOverloaded  = "overloaded"
+	StateNoTokenKeys = "no_token_keys"
 	StateDiskStalled = "disk_stalled"
 	StateUnreachable = "unreachable"
 )
@@ -128,6 +129,9 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	return status
 }
 
+// SetLacksTokenKeys records whether the node refuses every client because it has no key to verify tokens with.
+func (m *Manager) SetLacksTokenKeys(lacksTokenKeys bool) { m.lacksTokenKeys = lacksTokenKeys }
+
 func (m *Manager) determineLocalState() string {
 	switch local := m.Overlay.LocalNode(); {
 	case m.Links.IsDiskStalled():
@@ -142,6 +146,8 @@ func (m *Manager) determineLocalState() string {
 		return StateDraining
 	case local.Full:
 		return StateFull
+	case m.lacksTokenKeys:
+		return StateNoTokenKeys
 	case m.Env.Admission.IsOverloaded():
 		return StateOverloaded
 	default:

@@ -141,3 +141,27 @@ func TestNodeWhoseLastTokenKeyIsRevokedIsNotReady(t *testing.T) {
 		assert.Equal(t, http.StatusOK, d.getStatus(http.MethodGet, "http://"+d.getAddress(0, adminPort)+"/readyz", ""))
 	})
 }
+
+func TestStatusNamesNodesWithoutTokenKeys(t *testing.T) {
+	d := prepareDeployment(t)
+	nodes := d.startCluster(0)
+	d.waitUntilWritable(0)
+	waitForState := func(expected string) {
+		waitUntil(t, func(collect *assert.CollectT) {
+			output := requireSuccess(t, d.directory, "status", "--token", d.token, "--admin-url=http://"+d.getAddress(0, adminPort))
+			assert.Regexp(collect, `node-2 +site-2 +`+expected, output)
+		})
+	}
+	require.Zero(t, nodes[2].stop(syscall.SIGTERM))
+	node := d.startNode(2, 0, withoutTokenKeys)
+	waitForState("no_token_keys")
+
+	key, err := os.ReadFile(d.getPath("token.pub"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(d.getPath("copy.pub"), key, 0o600))
+	require.Zero(t, node.stop(syscall.SIGTERM))
+	d.startNode(2, 0, "--token-key-files=copy.pub")
+	waitForState("healthy")
+	require.NoError(t, os.WriteFile(d.getPath("copy.pub"), nil, 0o600))
+	waitForState("no_token_keys")
+}
