@@ -95,7 +95,8 @@ func (c *Client) Move(ctx context.Context, documentID, site string) (*Location, 
 		return nil, failure
 	}
 	var response *protocol.Response
-	attempts := fencer{documentID: documentID}
+	// An earlier Move, which may be that of another process, can have left an attempt without an answer.
+	attempts := fencer{documentID: documentID, hasAttempt: true}
 	err := c.retryOperation(ctx, documentID, func(conn *connection, token string) error {
 		fence, err := attempts.fetchFence(ctx, conn, token)
 		if err != nil {

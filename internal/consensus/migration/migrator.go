@@ -8,6 +8,7 @@ package migration
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -37,6 +38,7 @@ const (
 var (
 	ErrBusy      = errors.New("the group or the node is busy with other moves")
 	ErrAbandoned = errors.New("the move was abandoned")
+	ErrPreempted = fmt.Errorf("%w for another move, a repair or a deletion", ErrAbandoned)
 )
 
 // Config limits the transfers of a node. Zero values are the defaults.

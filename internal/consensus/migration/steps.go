@@ -23,7 +23,9 @@ func (m *Migrator) HandleOwnerChange(replica *replication.Replica) {
 	switch {
 	case !replica.CanReconfigure():
 	case !location.IsMoving(configuration):
-		if own != nil && (own.isProposed || m.isPreempted(replica)) {
+		if own != nil && m.isPreempted(replica) {
+			m.endMove(replica, ErrPreempted)
+		} else if own != nil && own.isProposed {
 			m.endMove(replica, ErrAbandoned)
 		}
 	case location.IsJoint(configuration):

@@ -121,3 +121,16 @@ func TestMoveThatHasPreemptedAnotherGetsNoTerminalError(t *testing.T) {
 	require.True(t, failure.IsRetryable(), "%v", failure)
 	require.Contains(t, failure.Message, "interrupted another")
 }
+
+// journal/bug-abandoned-move-undoes-next-move.md
+func TestPreemptedRequestDoesNotUndoTheNextMove(t *testing.T) {
+	for siteIndex := range 2 {
+		t.Run(getSiteName(siteIndex), func(t *testing.T) {
+			c, _ := startTransferCluster(t, 64<<10, 3, 1<<20)
+			c.submitInBackground(newFencedMove(targetSiteIndex, 0, false))
+			c.RunFor(1500 * time.Millisecond)
+			require.Nil(t, c.submitRequest(0, newFencedMove(siteIndex, 0, false)).Error)
+			require.False(t, c.RunUntil(3*time.Minute, c.hasMoved))
+		})
+	}
+}

@@ -133,6 +133,11 @@ func (w wiring) moveDocument(replica *replication.Replica, split *document.Split
 			reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the move to site %q interrupted another, and then failed: %v", site, err))
 			return
 		}
+		if errors.Is(err, migration.ErrPreempted) {
+			// After a redirect the router would restart the move, even if its client has left.
+			reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document has not moved to site %q: %v", site, err))
+			return
+		}
 		if err == nil || errors.Is(err, migration.ErrBusy) || errors.Is(err, migration.ErrAbandoned) || errors.Is(err, link.ErrReset) {
 			reply(replication.NewRedirect())
 			return
