@@ -3,11 +3,18 @@ import { YjsProvider } from "@bivane/client/yjs";
 import { LexicalCollaboration } from "@lexical/react/LexicalCollaborationContext";
 import { CollaborationPlugin } from "@lexical/react/LexicalCollaborationPlugin";
 import { LexicalComposer } from "@lexical/react/LexicalComposer";
+import { useLexicalComposerContext } from "@lexical/react/LexicalComposerContext";
 import { ContentEditable } from "@lexical/react/LexicalContentEditable";
 import { LexicalErrorBoundary } from "@lexical/react/LexicalErrorBoundary";
 import { RichTextPlugin } from "@lexical/react/LexicalRichTextPlugin";
 import type { Provider } from "@lexical/yjs";
-import { StrictMode, useSyncExternalStore } from "react";
+import {
+  $getSelection,
+  $isRangeSelection,
+  $normalizeSelection__EXPERIMENTAL as $normalizeSelection,
+  COLLABORATION_TAG,
+} from "lexical";
+import { StrictMode, useEffect, useSyncExternalStore } from "react";
 import { createRoot } from "react-dom/client";
 import * as Y from "yjs";
 
@@ -43,6 +50,28 @@ function SaveStatus() {
   return <output>{describeState(state)}</output>;
 }
 
+/**
+ * Moves a caret from an element into the text that a remote change has put there. Lexical would otherwise
+ * replace that text with a copy at the next key, and a concurrent edit would then delete it.
+ */
+function NormalizeSelectionPlugin(): null {
+  const [editor] = useLexicalComposerContext();
+  useEffect(
+    () =>
+      editor.registerUpdateListener(({ editorState, tags }) => {
+        const selection = editorState.read($getSelection);
+        if (!tags.has(COLLABORATION_TAG) || !$isRangeSelection(selection)) return;
+        if (!selection.isCollapsed() || selection.anchor.type !== "element") return;
+        editor.update(() => {
+          const current = $getSelection();
+          if ($isRangeSelection(current)) $normalizeSelection(current);
+        });
+      }),
+    [editor],
+  );
+  return null;
+}
+
 createRoot(document.querySelector("main")!).render(
   <StrictMode>
     <SaveStatus />
@@ -58,6 +87,7 @@ createRoot(document.querySelector("main")!).render(
           contentEditable={<ContentEditable aria-label="Document" />}
           ErrorBoundary={LexicalErrorBoundary}
         />
+        <NormalizeSelectionPlugin />
         <CollaborationPlugin
           id={documentId}
           providerFactory={getProvider}
