@@ -1,16 +1,20 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func closeWithCheckpoint(t *testing.T, session *client.Session) (checkpoint client.Checkpoint) {
@@ -215,4 +219,27 @@ func TestReleasedCheckpointResumes(t *testing.T) {
 		session.Close()
 	}
 	require.Equal(t, []string{"a", "b", "c", "d", "d"}, cluster.readEdits("notes"))
+}
+
+func TestLogSearchRetriesAfterATokenError(t *testing.T) {
+	t.Parallel()
+	cluster, first := startClient(t)
+	checkpoint := client.Checkpoint{DocumentID: "notes", ClientID: "device", NextClientSeq: 1}
+	checkpoint.Edits = slices.Repeat([]client.PendingEdit{{Data: []byte("x")}}, protocol.MaxUnacknowledgedEdits+1)
+	require.NoError(t, resumeWithEdits(t, first, checkpoint).Flush(newContext(t)))
+	first.Close()
+
+	var callCount atomic.Int32
+	second, err := client.New(client.Config{Sites: cluster.sites, Token: func(context.Context, string) (string, error) {
+		// The first call is for the Open, and the second for the log search.
+		if callCount.Add(1) == 2 {
+			return "", errors.New("the token backend is unavailable")
+		}
+		return "token", nil
+	}})
+	require.NoError(t, err)
+	defer second.Close()
+	knownbug.ExpectFailure(t, resumeWithEdits(t, second, checkpoint).Flush(newContext(t)))
+	require.GreaterOrEqual(t, callCount.Load(), int32(2))
+	require.Len(t, cluster.readEdits("notes"), len(checkpoint.Edits))
 }
