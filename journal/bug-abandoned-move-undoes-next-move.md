@@ -1,4 +1,4 @@
-# A move that had timed out undid the next, confirmed move
+# A move that had timed out undid the next, confirmed move (partly open)
 
 **Found by** a model acting as an independent tester. 6312968 has it too.
 
@@ -12,6 +12,7 @@ with its first attempt. That excludes an earlier fenced attempt that still waits
 
 **Cost.** Each move of the Go library commits a fence, which makes a concurrent snapshot of the document repeat its attempt. An HTTP move that a repair interrupts gets 503.
 
-**Limit.** An earlier attempt that only waits can still follow a move without `is_retry`, such as the first attempt of the TypeScript library. One without `fence_count` can follow any move.
+**Still open.** From reading, and not shown on separate processes: an earlier attempt that only waits can still follow a move without `is_retry`, such as the first attempt of the TypeScript library. One without `fence_count` can follow any move. No fix was tried for these.
 
 **Test.** `TestPreemptedRequestDoesNotUndoTheNextMove` in `internal/node/fabric`, and `TestRepeatedMoveFencesItsFirstAttempt` in `client`.
+`TestWaitingAttemptDoesNotUndoAMoveWithoutIsRetry` is expected to fail.

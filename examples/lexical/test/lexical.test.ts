@@ -1,25 +1,32 @@
 import { join } from "node:path";
+import type { Page } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
 import { createBrowserContext, launchBrowser, serveBundle } from "../../../web/testing/browser.ts";
 import { DevCluster } from "../../../web/testing/cluster.ts";
 
-test("Lexical editors share text and cursors, and React shows what is saved", async () => {
+async function startExample() {
   const cluster = await DevCluster.start(["--sites", "3"]);
   onTestFinished(() => cluster.stop());
   const browser = await launchBrowser();
   onTestFinished(() => browser.close());
   const pageUrl = await serveBundle(join(import.meta.dirname, ".."), "main.tsx");
-  const openEditor = async (user: string) => {
+  return async (
+    user: string,
+    runLoad = (_page: Page, loadPage: () => Promise<unknown>) => loadPage(),
+  ) => {
     const page = await (await createBrowserContext(browser)).newPage();
-    await page.goto(
-      `${pageUrl}?${new URLSearchParams({ url: cluster.nodes[0]!.client_url, user })}`,
+    await runLoad(page, () =>
+      page.goto(`${pageUrl}?${new URLSearchParams({ url: cluster.nodes[0]!.client_url, user })}`),
     );
     const textbox = page.getByRole("textbox");
     const pollStatus = () => expect.poll(() => page.getByRole("status").textContent());
     await pollStatus().toBe("Saved");
     return { page, textbox, pollStatus, pollText: () => expect.poll(() => textbox.textContent()) };
   };
+}
 
+test("Lexical editors share text and cursors, and React shows what is saved", async () => {
+  const openEditor = await startExample();
   const first = await openEditor("first-user");
   await first.textbox.pressSequentially("one");
   await first.pollStatus().toBe("Saved");
@@ -41,4 +48,32 @@ test("Lexical editors share text and cursors, and React shows what is saved", as
   await first.page.reload();
   await first.pollText().toBe("one two three");
   expect(await first.textbox.locator("p").count()).toBe(1);
+});
+
+test("a key at a caret that predates the text deletes no saved text", async () => {
+  const openEditor = await startExample();
+  const first = await openEditor("first-user");
+  await first.textbox.pressSequentially("saved");
+  await first.pollStatus().toBe("Saved");
+
+  const second = await openEditor("second-user", async (page, loadPage) => {
+    let isOnline = false;
+    await page.routeWebSocket(/./, (socket) =>
+      isOnline ? socket.connectToServer() : socket.close(),
+    );
+    await loadPage();
+    await page.getByRole("textbox").click({ position: { x: 1, y: 5 }, force: true });
+    isOnline = true;
+  });
+  await second.pollText().toBe("saved");
+  const deletions = await first.page.evaluateHandle(() => {
+    const counter = { count: 0 };
+    window.lexicalProvider.doc.on("afterTransaction", ({ deleteSet }) => {
+      counter.count += deleteSet.clients.size;
+    });
+    return counter;
+  });
+  await second.page.keyboard.type("x");
+  await first.pollText().toBe("xsaved");
+  expect(await deletions.jsonValue()).toEqual({ count: 0 });
 });

@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -133,4 +135,17 @@ func TestPreemptedRequestDoesNotUndoTheNextMove(t *testing.T) {
 			require.False(t, c.RunUntil(3*time.Minute, c.hasMoved))
 		})
 	}
+}
+
+// journal/bug-abandoned-move-undoes-next-move.md
+func TestWaitingAttemptDoesNotUndoAMoveWithoutIsRetry(t *testing.T) {
+	c, _ := startTransferCluster(t, 64<<10, 3, 1<<20)
+	waitingAttempt := newFencedMove(targetSiteIndex, 0, false)
+	require.Nil(t, c.submitRequest(0, newFencedMove(0, 0, false)).Error)
+	c.submitInBackground(waitingAttempt)
+	var symptom error
+	if c.RunUntil(3*time.Minute, c.hasMoved) {
+		symptom = errors.New("the attempt of the earlier move has undone the confirmed one")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
