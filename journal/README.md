@@ -127,6 +127,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 Each file says who found a bug, how it showed, its cause, its fix and its test. The [README](../README.md#known-issues) lists those that are open.
 
 - [A resumed node applied a large edit that its client had abandoned](bug-abandoned-large-body.md)
+- [A move that had timed out undid the next, confirmed move (partly open)](bug-abandoned-move-undoes-next-move.md)
 - [Reads whose clients had left blocked later reads](bug-abandoned-reads.md)
 - [A Yjs upload was stored long after its token had expired](bug-announced-upload-outlives-token.md)
 - [An applied snapshot got the terminal `deleted`](bug-applied-snapshot-gets-deleted.md)
@@ -164,6 +165,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A second offline reload with an outdated cache deleted a saved paragraph](bug-copied-cache-releases-deletion.md)
 - [TypeScript's `create` returned false for a document that the call had created](bug-create-returns-false-after-retry.md)
 - [Concurrent creations exceed `max_replicas`](bug-creations-exceed-max-replicas.md)
+- [A damaged block on a nearly full disk stops the node (open)](bug-damage-on-low-disk-stops-node.md)
 - [A deleted document without a quorum was never erased](bug-deleted-document-without-quorum.md)
 - [Deleted Yjs text stayed readable](bug-deleted-yjs-text-stays-readable.md)
 - [A repeated DELETE got 204, and the only PUT of a new ID got 200](bug-deletion-and-creation-answers.md)
@@ -172,13 +174,14 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A deletion from between disconnect and connect was not stored until the sync](bug-deletion-while-disconnected-not-stored.md)
 - [The demo showed a stopped cluster as live](bug-demo-of-stopped-cluster.md)
 - [A large edit and its digest counted as retries of each other](bug-digest-matches-large-edit.md)
-- [`disconnect` forgets the unsaved changes of an unloaded subdocument (open)](bug-disconnect-forgets-unloaded-subdocument.md)
+- [`disconnect` forgets the unsaved changes of an unloaded subdocument (partly open)](bug-disconnect-forgets-unloaded-subdocument.md)
 - [The runbook for original disks lost quorums, and then edits](bug-disks-return-after-revival.md)
 - [A distant site could rarely read a Yjs document in which a job replaced values](bug-distant-yjs-reader-starves.md)
 - [A divided Yjs update showed half of a change](bug-divided-yjs-update.md)
 - [Three `bivane doc` commands did something other than what they reported](bug-doc-command-reports.md)
 - [Limits that were documented after a failing run (open)](bug-documented-limits.md)
 - [The wait for a drain never ended while replicas could not move](bug-drain-waits-for-ever.md)
+- [A drain waits silently while another site is full (open)](bug-drain-waits-for-full-site.md)
 - [A restore by 6312968 does not name the group that it replaced](bug-earlier-restore-names-no-group.md)
 - [An edit from a pagehide listener that was older than the client was lost](bug-early-pagehide-listener.md)
 - [An edit after an unpaired high surrogate damaged the next character (partly open)](bug-edit-after-unpaired-surrogate.md)
@@ -205,7 +208,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A home shard that 4039bb0 had revived never regained its documents](bug-first-release-revival-not-reregistered.md)
 - [Flapping links add too many moves (open)](bug-flapping-links-add-moves.md)
 - [A flush that would have freed space waited for space, and blocked every erasure](bug-flush-space-check-blocks-erasures.md)
-- [A follower without disk space makes a move fail with `move_refused` (open)](bug-follower-size-refusal-fails-move.md)
+- [A follower without disk space made a move fail with `move_refused`](bug-follower-size-refusal-fails-move.md)
 - [A node with a damaged catalog erased a replica that a revived home shard did not list yet](bug-forgotten-replica-erased-after-revival.md)
 - [A node that could not start still raised the disk format](bug-format-raised-before-lock.md)
 - [A deletion before a shard revival left the document's bytes at a former holder](bug-former-holder-not-erased-after-revival.md)
@@ -220,6 +223,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The Go library reported an applied edit as refused](bug-go-refusal-of-applied-edit.md)
 - [An HTTP request in a callback of the Go library never left a silent node](bug-go-request-in-callback.md)
 - [Idle sockets held every handshake slot of the peer port](bug-handshake-slots.md)
+- [Status called a node without any token key healthy](bug-healthy-without-token-keys.md)
 - [A stopping node discarded the updates of a y-websocket client that has left](bug-held-yjs-update-discarded-at-stop.md)
 - [A held y-websocket change was discarded while an earlier one was being retried](bug-held-yjs-update-discarded-behind-retried-one.md)
 - [A node without memory discarded the updates of a y-websocket client that has left](bug-held-yjs-update-discarded-without-memory.md)
@@ -244,6 +248,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A burst of cold reads got its first bytes after 8 to 14 s](bug-late-cold-reads.md)
 - [`doc.gc = false` was ignored after the provider's creation](bug-late-gc-option-is-ignored.md)
 - [A compaction or a Yjs update was answered after 6 to 9 s](bug-late-yjs-request.md)
+- [A click before the first sync let two Lexical typists delete a saved paragraph](bug-lexical-early-caret-deletes-text.md)
 - [The test of lost documents fails on a busy host](bug-loss-test-fails-on-busy-host.md)
 - [Deleting a lost document left its bytes on former holders](bug-lost-document-not-erased.md)
 - [The search for overwritten map values stalled a room and exhausted a node's memory](bug-map-search-stalls-room-and-node.md)
@@ -257,6 +262,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [nginx repeated a write, and its first copy took effect later](bug-nginx-repeats-writes.md)
 - [With five replicas and four failure domains, an empty disk was not refilled](bug-no-repair-without-fifth-domain.md)
 - [One node without token keys turned authorization off](bug-node-without-token-keys.md)
+- [A nested subdocument's draft was lost when its parent was moved during its own transaction](bug-observer-move-drops-nested-draft.md)
 - [An edit from a page that never connected was reported as expired](bug-offline-edit-reported-expired.md)
 - [After an offline reload, typing went into an old state of the draft and was deleted](bug-offline-reload-shows-old-draft.md)
 - [An offline replica kept a deleted document's bytes if the document had moved first](bug-offline-replica-not-erased-after-move.md)
@@ -289,7 +295,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A refused move has cancelled another move](bug-refused-move-cancels-another.md)
 - [A fenced or older snapshot changed a Yjs document](bug-refused-snapshot-changes-document.md)
 - [One refused stored edit ended every later session](bug-refused-stored-edit-ends-sessions.md)
+- [A refused stored edit is uploaded again without backoff](bug-refused-stored-edit-has-no-backoff.md)
 - [A refused subdocument left its provider unsaved for good](bug-refused-subdocument-never-saved.md)
+- [A refused value blocks the stored draft of a subdocument's next instance (open)](bug-refused-value-blocks-next-subdocument.md)
 - [Moves from several owners take their target beyond its memory budget](bug-relay-queues-exceed-memory.md)
 - [Concurrent cold reads through a relay never finished](bug-relayed-read-collapse.md)
 - [Moves of recently read documents made their target refuse reads](bug-relays-retain-snapshots.md)
@@ -302,7 +310,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A repeated `append --lines` compared another subject's edits](bug-repeated-lines-of-another-subject.md)
 - [A restore that was repeated after a shard revival gave a document two owners](bug-repeated-restore-gives-two-owners.md)
 - [Replaced snapshots of one seq stay in the log](bug-replaced-snapshots-stay-in-log.md)
-- [A saved y-websocket update is not replayed into a document that barely fits (open)](bug-replay-skips-reload-queue.md)
+- [A saved y-websocket update is not replayed into a document that barely fits](bug-replay-skips-reload-queue.md)
 - [Waiting requests stop the edits of their connection](bug-requests-stop-connection.md)
 - [A reset between nodes made a move's refusal terminal](bug-reset-refuses-move.md)
 - [A restarted idle node kept the space of deleted ranges](bug-restart-forgets-garbage.md)
@@ -337,6 +345,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A starting node with a slow clock accepted expired tokens](bug-slow-clock-at-start.md)
 - [A follower with a slow disk exceeded `memory_mb`](bug-slow-disk-exceeds-memory.md)
 - [Slow downloads make a node refuse another large document](bug-slow-downloads.md)
+- [The TypeScript client keeps a dead connection for 16 s to minutes](bug-slow-failover-after-repeated-silences.md)
 - [A slow move blocked the repair and the deletion of its document](bug-slow-move-blocks-repair.md)
 - [A read that was slower than the snapshots never succeeded](bug-slow-read-never-succeeds.md)
 - [Writing every stored document after a restart takes more than 10 s (open)](bug-slow-recovery-of-stored-documents.md)
@@ -352,17 +361,21 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Status omitted a document whose replicas had all vanished in rollbacks](bug-status-after-rollbacks.md)
 - [Status omitted lost documents whose move a revived home shard had missed](bug-status-misses-moved-lost-document.md)
 - [Status omits a document that is lost just after its move](bug-status-omits-document-lost-after-move.md)
+- [Status omits half-restored documents (open)](bug-status-omits-half-restored-documents.md)
 - [A stopping node delayed creations at other sites](bug-stop-delays-creations.md)
 - [Two voters that stopped together passed the ownership back and forth](bug-stopping-voters-exchange-ownership.md)
 - [After a restore, one stored edit blocked every later edit](bug-stored-edit-blocks-after-restore.md)
 - [A stored edit was sent as the next user's](bug-stored-edit-sent-as-next-user.md)
 - [Stored edits were never sent](bug-stored-edits-never-sent.md)
 - [Stored edits were overtaken or reordered](bug-stored-edits-reordered.md)
+- [Stored edits wait for up to 10 minutes after an outage](bug-stored-edits-wait-after-reconnects.md)
 - [Stored edits waited after an outage of the token backend](bug-stored-edits-wait-after-token-outage.md)
 - [A provider applies half of a change that the document already stores (open)](bug-stored-half-of-yjs-change.md)
 - [A reload with offline edits deleted saved content](bug-stored-yjs-updates-before-history.md)
 - [Stored typing was never sent between an undone paste and a paste that does not fit](bug-stored-yjs-updates-behind-undone-paste.md)
 - [Stored Yjs updates deleted saved text when their dependency was lost](bug-stored-yjs-updates-without-dependency.md)
+- [Typing in a subdocument is stored as the previous user's (open)](bug-subdocument-edit-has-previous-author.md)
+- [Offline reloads of an edited subdocument take quadratic memory (open)](bug-subdocument-reloads-take-quadratic-memory.md)
 - [A provider's state omitted a subdocument during a transaction](bug-subdocument-state-is-late.md)
 - [A subject's new edit was acknowledged as another writer's retry](bug-subject-edit-taken-for-shared-edit.md)
 - [After a shard revival by 4039bb0 and a later one, `revive` chose the older document without a warning](bug-successor-of-first-release-revival.md)
@@ -373,6 +386,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A terminal error of getToken was ignored at a refresh](bug-terminal-token-error-ignored.md)
 - [After a third revival, a returned newer document erased a serving older one](bug-third-revival-erases-serving-document.md)
 - [`remove --lost` removed a running node whose certificate was rejected](bug-tls-rejected-node-removed-as-lost.md)
+- [A resumed Go session ends with `already_applied`](bug-token-error-ends-resumed-session.md)
 - [Admitted transfers overfilled a node](bug-transfers-overfill-node.md)
 - [A block that failed one read was quarantined](bug-transient-read-error-quarantines.md)
 - [A trimmed window acknowledged other bytes](bug-trimmed-window-acks-other-bytes.md)
@@ -385,9 +399,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An unregistered replica blocks its node's drain](bug-unregistered-replica-blocks-drain.md)
 - [A closed y-websocket connection held an update outside the memory budget](bug-unreserved-held-yjs-update.md)
 - [An unused claim made a token invalid](bug-unused-claims.md)
-- [A y-websocket update behind a paste is discarded unread (open)](bug-update-behind-paste-is-unread.md)
+- [A y-websocket update behind a paste is discarded unread](bug-update-behind-paste-is-unread.md)
+- [The upgrade steps did not say to check for absent nodes](bug-upgrade-steps-omit-absent-node.md)
 - [Queued native requests took a node's memory budget](bug-waiting-requests-take-memory.md)
-- [A room that waits for a dependency keeps its node over budget (open)](bug-waiting-room-exceeds-budget.md)
+- [A room that waits for a dependency keeps its node over budget](bug-waiting-room-exceeds-budget.md)
 - [Checks of load and failovers had been weakened](bug-weakened-load-checks.md)
 - [Rebuilding client windows blocked new clients for seconds](bug-window-rebuild-blocks-new-clients.md)
 - [A wiped node that is its own only seed took itself for the cluster](bug-wiped-seed-ready-too-early.md)
@@ -395,6 +410,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [After a revival, a node discarded a y-websocket user's next update](bug-y-websocket-author-of-another-history.md)
 - [A y-websocket client reconnected for ever without a close code](bug-y-websocket-reconnects-without-close-code.md)
 - [A y-websocket change overtook earlier ones](bug-yjs-change-overtakes-earlier-ones.md)
+- [A y-websocket update was lost if its dependency waited at another node](bug-yjs-dependency-waits-at-another-node.md)
 - [A tab's stored Yjs edit waited behind another tab's refused paste](bug-yjs-queue-waits-behind-other-tab.md)
 - [A Yjs queue of the first release deleted saved text after a restore](bug-yjs-queue-without-metadata.md)
 - [A read of a large Yjs document was silent for over 5 s](bug-yjs-read-waits-for-erasure.md)

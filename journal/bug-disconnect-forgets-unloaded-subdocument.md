@@ -15,8 +15,9 @@ It is the same session, so it sends nothing else again. If it has had no token, 
 
 **Still open.** With a store, `isSaved` can be true before the background has sent the edit. Keeping that session too would show a stored draft to the user of the next `connect`.
 An instance that has already reported an error or a refusal is closed too, so that `connect` starts without that error. Without a store, that discards its changes.
+Another model tester found that a `connect` in a `status` listener bypasses the fix, because it runs before `disconnect` has retained the instance. No fix was tried for that.
 
 **Cost.** A client without a store may send edits after `disconnect`, as one with a store does. If that session then fails, `state.error` reports it after `connect`, until a later instance saves its changes or the provider disconnects again.
 
 **Test.** "a provider reconnects after it has unloaded an unsaved subdocument" in `sdk/typescript/test/yjs-moved-subdocuments.test.ts`, and the sequences with reconnects in `yjs-subdocument-model.test.ts`.
-"a provider with a store reconnects after it has unloaded an unsaved subdocument" in `yjs-known-issues.test.ts` is expected to fail.
+"a provider with a store reconnects after it has unloaded an unsaved subdocument" in `yjs-known-issues.test.ts` is expected to fail, as is its case with a status listener.

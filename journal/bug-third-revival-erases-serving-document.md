@@ -35,7 +35,7 @@ The shard also took every restore for the replacement of a lost group. A restore
 before reading the shard, and unregistered ones whose node was down from before the ID's deletion until after another revival. A deletion that a revival missed does not apply to an older document that has served since.
 
 **Still open.** If all of the serving document's nodes also restart before they reach the revived shard, nothing proves that it has served. Its replicas are kept, but the ID has the tombstone or the newer group,
-and no command registers the older one. A fix needs a stored mark in each replica that serves after a revival, and was not tried. A restore by 6312968 [names no group](bug-earlier-restore-names-no-group.md), so it replaces only one whose nodes were removed.
+and no command registers the older one. A fix needs a stored mark in each replica that serves after a revival, and was not tried. A restore by 6312968 [names no group](bug-earlier-restore-names-no-group.md), so it still replaces the registration of any lower generation.
 
 **Tests.** `TestReturnedTombstoneOrRestoreDoesNotEraseAServingDocument`, `TestReturnedTombstoneOrRestoreDoesNotReplaceARegisteredDocument` and
 `TestReturnedTombstoneOrRestoreDoesNotEraseARestartedDocument` fail without the fix. The last one's read is expected to fail.

@@ -103,9 +103,8 @@ func (s *Shard) ReadBatch(items []*wire.KnownConfiguration, reply func(*wire.Res
 				record.Configuration.Deleted || location.IsLaterConfiguration(record.Configuration, known)) {
 				result = &wire.KeyedRecord{Record: record}
 			}
-			_, isReregistered := s.findReregistration(item.Key)
-			if hasRefusedRestore := s.hasRefusedRestore(item.Key); isReregistered || hasRefusedRestore {
-				result = &wire.KeyedRecord{Record: result.Record, IsReregistered: isReregistered, HasRefusedRestore: hasRefusedRestore}
+			if _, isReregistered := s.findReregistration(item.Key); isReregistered {
+				result = &wire.KeyedRecord{Record: result.Record, IsReregistered: true}
 			}
 			listing.Records = append(listing.Records, result)
 		}

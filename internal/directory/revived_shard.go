@@ -120,12 +120,11 @@ func CheckCreationGeneration(group *wire.KeyedRecord, revival *wire.ClusterEntry
 }
 
 // RegisterSuspendedGroup is ReadHomeShard for a node whose suspended replica of key has record. It first registers
-// record in place of a tombstone that precedes its group, which the shard may have received since the suspension,
-// or of a group that the shard now finds lost.
+// record in place of a tombstone that precedes its group, which the shard may have received since the suspension.
 func (d *Directory) RegisterSuspendedGroup(key string, record *wire.Record, done func(*wire.Record, *wire.Error)) {
 	d.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {
 		if registered.GetConfiguration().GetDeleted() && location.IsUnregistered(record.GetConfiguration(), registered) &&
-			isMissedRegistration(record, registered) || mayBeRestoreOf(record, registered) {
+			isMissedRegistration(record, registered) {
 			d.publishUpdate(&wire.KeyedRecord{Key: key, Record: record, IsTentative: true}, done)
 		} else {
 			done(registered, failure)

@@ -17,8 +17,6 @@ const (
 	abortPrefix  = "a"
 	countName    = "n"
 	recordPrefix = "r"
-	// refusedRestorePrefix marks the keys for which the shard has refused an update that satisfies mayBeRestoreOf.
-	refusedRestorePrefix = "s"
 	// reregisteredPrefix marks the keys whose registration came from an update instead of a creation.
 	// The value is the group ID while every update of that group has been tentative, and then empty.
 	reregisteredPrefix = "u"
@@ -201,12 +199,9 @@ func (s *Shard) applyUpdate(update *wire.KeyedRecord) {
 		}
 		return
 	}
-	isMissed := !isUpdateOf(update.Record, known) && isMissedRegistration(update.Record, known) ||
-		replacesLostGroup(update, known) || s.replacesTentative(update, known)
+	isMissed := !isUpdateOf(update.Record, known) && isMissedRegistration(update.Record, known) || s.replacesTentative(update, known)
 	if isMissed || isUpdateOf(update.Record, known) {
 		s.storeRecord(update, known)
-	} else if mayBeRestoreOf(update.Record, known) {
-		s.replica.Values().Set(refusedRestorePrefix+update.Key, nil)
 	}
 	// A tombstone is no evidence that its group has served since the revival.
 	isTentative := update.IsTentative || update.Record.Configuration.Deleted
@@ -227,10 +222,20 @@ func (s *Shard) replacesTentative(update *wire.KeyedRecord, registered *wire.Rec
 	}
 	yields := !registered.Configuration.Deleted
 	if !location.IsUnregistered(candidate, registered) {
-		yields = !location.HasReplacedGroup(registered.Configuration, candidate) &&
+		yields = !isRestoreOf(registered, update.Record) &&
 			getIssuedGeneration(registered.Configuration)/generationsPerRevival+1 < s.replica.Configuration().Generation
 	}
 	return yields && s.isTentative(update.Key, registered)
+}
+
+// isRestoreOf reports whether a restore has replaced the group of lost with that of record. A restore into a free ID has replaced none.
+func isRestoreOf(record, lost *wire.Record) bool {
+	restored := record.Configuration
+	if restored.Generation < firstReleaseGeneration {
+		// Release 6312968 did not name the lost group, so a later restore of its replacement does not name it either.
+		return restored.CreatedByRestore && restored.Generation > lost.Configuration.Generation
+	}
+	return location.HasReplacedGroup(restored, lost.Configuration)
 }
 
 func (s *Shard) isTentative(key string, record *wire.Record) bool {
@@ -259,7 +264,7 @@ func isMissedRegistration(record, registered *wire.Record) bool {
 		return isSeparatedByRevival(registered, record)
 	default:
 		// A restore replaces a lost group. Any other registered group may have acknowledged edits since the last revival.
-		return location.HasReplacedGroup(record.Configuration, registered.Configuration)
+		return isRestoreOf(record, registered)
 	}
 }
 

@@ -1,12 +1,14 @@
 package directory
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func newCreatedRecord(groupID uint64) *wire.Record {
@@ -30,18 +32,23 @@ func newLegacyRestoredRecord(groupID uint64, lost *wire.Record) *wire.Record {
 func TestSecondRestoreReplacesTheGroupThatALegacyRestoreReplaced(t *testing.T) {
 	first := newCreatedRecord(1)
 	restored := newRestoredRecord(3, newLegacyRestoredRecord(2, first), 2)
-	require.True(t, mayBeRestoreOf(restored, first))
-	require.False(t, mayBeRestoreOf(restored, newRestoredRecord(4, nil, generationsPerRevival)))
+	require.True(t, isMissedRegistration(restored, first))
+	require.False(t, isMissedRegistration(restored, newRestoredRecord(4, nil, generationsPerRevival)))
 }
 
-func TestLegacyRestoreReplacesOnlyTheGroupThatWasFoundLost(t *testing.T) {
-	lost, other := newCreatedRecord(1), newCreatedRecord(3)
-	update := &wire.KeyedRecord{Record: newLegacyRestoredRecord(2, lost), LostGroupId: 1}
-	require.True(t, replacesLostGroup(update, lost))
-	require.False(t, replacesLostGroup(update, other))
-	require.False(t, isMissedRegistration(update.Record, other))
+func TestRestoreAfterARevivalReplacesTheGroupThatALegacyRestoreReplaced(t *testing.T) {
+	first := newCreatedRecord(1)
+	var symptom error
+	if !isMissedRegistration(newRestoredRecord(3, newLegacyRestoredRecord(2, first), generationsPerRevival), first) {
+		symptom = errors.New("the home shard keeps the registration of lost group 1 in place of restored group 3")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
 
-func TestRestoreIntoAFreeIDReplacesNoLostGroup(t *testing.T) {
-	require.False(t, mayBeRestoreOf(newRestoredRecord(2, nil, generationsPerRevival), newCreatedRecord(1)))
+func TestLegacyRestoreDoesNotReplaceAnotherDocument(t *testing.T) {
+	var symptom error
+	if isMissedRegistration(newLegacyRestoredRecord(2, newCreatedRecord(1)), newCreatedRecord(3)) {
+		symptom = errors.New("the restore of group 1 replaces the registration of group 3")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

@@ -485,13 +485,7 @@ type KeyedRecord struct {
 	// In an update of a ShardCommand: the sender is recovering, or has found no quorum of the group.
 	IsTentative bool `protobuf:"varint,5,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
 	// In an update of a ShardCommand: the record is a forwarding pointer, which only updates its own group's registration.
-	IsUpdateOnly bool `protobuf:"varint,6,opt,name=is_update_only,json=isUpdateOnly,proto3" json:"is_update_only,omitempty"`
-	// In an update of a ShardCommand: the registered group, if the shard's owner has found the nodes of all its members removed.
-	LostGroupId uint64 `protobuf:"fixed64,7,opt,name=lost_group_id,json=lostGroupId,proto3" json:"lost_group_id,omitempty"`
-	// In the result of a ShardBatchRead: the shard has refused a group that release 6312968 may have restored in place of the registered one.
-	HasRefusedRestore bool `protobuf:"varint,8,opt,name=has_refused_restore,json=hasRefusedRestore,proto3" json:"has_refused_restore,omitempty"`
-	// In the create of a ShardCommand: the group was registered before a revival, so it starts no generation.
-	HasStarted    bool `protobuf:"varint,9,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
+	IsUpdateOnly  bool `protobuf:"varint,6,opt,name=is_update_only,json=isUpdateOnly,proto3" json:"is_update_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,27 +558,6 @@ func (x *KeyedRecord) GetIsTentative() bool {
 func (x *KeyedRecord) GetIsUpdateOnly() bool {
 	if x != nil {
 		return x.IsUpdateOnly
-	}
-	return false
-}
-
-func (x *KeyedRecord) GetLostGroupId() uint64 {
-	if x != nil {
-		return x.LostGroupId
-	}
-	return 0
-}
-
-func (x *KeyedRecord) GetHasRefusedRestore() bool {
-	if x != nil {
-		return x.HasRefusedRestore
-	}
-	return false
-}
-
-func (x *KeyedRecord) GetHasStarted() bool {
-	if x != nil {
-		return x.HasStarted
 	}
 	return false
 }
@@ -819,18 +792,14 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +
-	"\rconfiguration\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ConfigurationR\rconfiguration\"\xe6\x02\n" +
+	"\rconfiguration\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ConfigurationR\rconfiguration\"\xf1\x01\n" +
 	"\vKeyedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12.\n" +
 	"\x13proposed_cluster_id\x18\x03 \x01(\x06R\x11proposedClusterId\x12'\n" +
 	"\x0fis_reregistered\x18\x04 \x01(\bR\x0eisReregistered\x12!\n" +
 	"\fis_tentative\x18\x05 \x01(\bR\visTentative\x12$\n" +
-	"\x0eis_update_only\x18\x06 \x01(\bR\fisUpdateOnly\x12\"\n" +
-	"\rlost_group_id\x18\a \x01(\x06R\vlostGroupId\x12.\n" +
-	"\x13has_refused_restore\x18\b \x01(\bR\x11hasRefusedRestore\x12\x1f\n" +
-	"\vhas_started\x18\t \x01(\bR\n" +
-	"hasStarted\"i\n" +
+	"\x0eis_update_only\x18\x06 \x01(\bR\fisUpdateOnly\"i\n" +
 	"\x06Lookup\x12+\n" +
 	"\x11search_neighbours\x18\x01 \x01(\bR\x10searchNeighbours\x122\n" +
 	"\x15needs_adjacent_shards\x18\x02 \x01(\bR\x13needsAdjacentShards\"\xa3\x02\n" +

@@ -153,9 +153,6 @@ func (m *KeyedRecord) CloneVT() *KeyedRecord {
 	r.IsReregistered = m.IsReregistered
 	r.IsTentative = m.IsTentative
 	r.IsUpdateOnly = m.IsUpdateOnly
-	r.LostGroupId = m.LostGroupId
-	r.HasRefusedRestore = m.HasRefusedRestore
-	r.HasStarted = m.HasStarted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -603,32 +600,6 @@ func (m *KeyedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasStarted {
-		i--
-		if m.HasStarted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
-	if m.HasRefusedRestore {
-		i--
-		if m.HasRefusedRestore {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
-	if m.LostGroupId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostGroupId))
-		i--
-		dAtA[i] = 0x39
-	}
 	if m.IsUpdateOnly {
 		i--
 		if m.IsUpdateOnly {
@@ -1043,15 +1014,6 @@ func (m *KeyedRecord) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsUpdateOnly {
-		n += 2
-	}
-	if m.LostGroupId != 0 {
-		n += 9
-	}
-	if m.HasRefusedRestore {
-		n += 2
-	}
-	if m.HasStarted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2193,56 +2155,6 @@ func (m *KeyedRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUpdateOnly = bool(v != 0)
-		case 7:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostGroupId", wireType)
-			}
-			m.LostGroupId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LostGroupId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasRefusedRestore", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasRefusedRestore = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasStarted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasStarted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,7 +91,6 @@ func (w wiring) serveShard(replica *replication.Replica, shard *directory.Shard,
 	}
 	switch operation := request.Operation.(type) {
 	case *wire.Request_ShardCommand:
-		shard.NameLostGroups(operation.ShardCommand.GetUpdates(), w.membership.IsLost, func() bool { return w.maintenance.IsListingIncomplete(replica.Key()) })
 		shard.Write(operation.ShardCommand, reply)
 	case *wire.Request_ShardList:
 		shard.List(operation.ShardList.AfterKey, w.maintenance.IsListingIncomplete(replica.Key()), reply)

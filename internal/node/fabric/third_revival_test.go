@@ -217,3 +217,28 @@ func TestReplicaThatWasActiveAtARevivalIsErasedAfterItsNodeMissedADeletion(t *te
 	}
 	knownbug.ExpectFailure(t, symptom)
 }
+
+// prepareRegistrationLoss returns a function that rolls the home shard back to its present state, and announces no revival.
+// It discards the hints of all nodes but those of uninterrupted.
+func (c *cluster) prepareRegistrationLoss() (rollBack func(uninterrupted []*world.Node)) {
+	shardHolders := c.listShardHolders(location.HomeShardKey(location.DocumentKey(documentID)))
+	var images []world.Image
+	for _, node := range shardHolders {
+		images = append(images, node.Disk.CopyImage())
+	}
+	return func(uninterrupted []*world.Node) {
+		restarted := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool {
+			return !node.IsRunning() || slices.Contains(uninterrupted, node)
+		})
+		for _, node := range restarted {
+			node.Crash()
+		}
+		for index, node := range shardHolders {
+			node.Disk.RollBack(images[index])
+		}
+		for _, node := range restarted {
+			node.Start()
+		}
+		c.RunFor(10 * time.Second)
+	}
+}

@@ -186,18 +186,13 @@ func (i *inspection) rereadRecord() {
 	i.awaitReregistration(func(err error) {
 		i.Directory.ReadHomeShard(i.key, func(registered *wire.Record, failure *wire.Error) {
 			i.newest, i.recordError = location.Newest(i.newest, registered), err
-			i.recordShardFailure(failure)
+			if failure != nil {
+				i.recordError = fmt.Errorf("its home shard does not answer: %s", failure.Message)
+			}
 			i.registered = registered
 			i.findUnregisteredSuccessor(i.queryMembers)
 		})
 	})
-}
-
-// recordShardFailure sets i.recordError unless failure, the result of a read of the home shard, is nil.
-func (i *inspection) recordShardFailure(failure *wire.Error) {
-	if failure != nil {
-		i.recordError = fmt.Errorf("its home shard does not answer: %s", failure.Message)
-	}
 }
 
 func (i *inspection) queryMember(member *wire.Member) {

@@ -90,7 +90,7 @@ func (e *Executor) CheckShardRequest(shardKey string, shard *directory.Shard, re
 	revival := e.Membership.GetEntry(directory.RevivalKeyPrefix + shardKey)
 	created := command.GetCreate().GetRecord().GetConfiguration()
 	// registerSuccessor replaces a record too, but starts no generation.
-	isReplacement := command.GetReplaced() != nil && !command.GetCreate().GetHasStarted() && (created.GetCreatedByRestore() || created.GetDeleted())
+	isReplacement := command.GetReplaced() != nil && (created.GetCreatedByRestore() || created.GetDeleted())
 	if key == "" || revival == nil || !isReplacement && shard.FindRecord(key) != nil {
 		return nil
 	}

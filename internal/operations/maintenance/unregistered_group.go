@@ -9,29 +9,14 @@ import (
 
 // After two revivals of a home shard, an old disk may register a group whose ID was created again between them. The
 // later group's replicas are then suspended, and the next generation of the registered one would supersede it.
-// After one revival, the same holds for a group that release 6312968 has restored.
 
 // findUnregisteredSuccessor sets i.unregistered if a reachable node knows such a group.
 func (i *inspection) findUnregisteredSuccessor(done func()) {
-	switch {
-	case i.newest.Configuration.Deleted || i.recordError != nil:
-		done()
-	case i.Directory.MayHaveUnregisteredSuccessor(i.key, i.newest):
-		i.searchForSuccessor(done)
-	default:
-		i.Directory.FindRefusedRestore(i.key, i.newest, func(found bool, failure *wire.Error) {
-			i.recordShardFailure(failure)
-			if found {
-				i.searchForSuccessor(done)
-			} else {
-				done()
-			}
-		})
-	}
-}
-
-func (i *inspection) searchForSuccessor(done func()) {
 	own := i.newest.Configuration
+	if own.Deleted || i.recordError != nil || !i.Directory.MayHaveUnregisteredSuccessor(i.key, i.newest) {
+		done()
+		return
+	}
 	i.searchAllNodes(i.key, func(record *wire.Record) {
 		if found := record.GetConfiguration(); found.GetGeneration() <= own.Generation || found.GroupId == own.GroupId || found.Deleted {
 			done()
@@ -82,7 +67,7 @@ func (i *inspection) reviveRegisteredSurvivor(survivor *answer, diagnosis *wire.
 
 // registerSuccessor registers i.unregistered in place of a group without replicas, and revives it if it has no quorum.
 func (i *inspection) registerSuccessor(done func(*wire.Diagnosis)) {
-	group := &wire.KeyedRecord{Key: i.key, Record: i.unregistered, HasStarted: true}
+	group := &wire.KeyedRecord{Key: i.key, Record: i.unregistered}
 	i.Directory.ReplaceRegistration(group, i.registered, func(registered *wire.Record, failure *wire.Error) {
 		switch {
 		case failure != nil:

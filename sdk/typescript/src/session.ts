@@ -22,12 +22,6 @@ export class Session extends StateEmitter<SessionEvents> {
   readonly persistence?: Persistence;
   /** @internal The session's user, once that is known. */
   subject?: string;
-  /** @internal `subject` is that of an earlier session, and getToken may still name another author. */
-  isSubjectPresumed = false;
-  /** @internal The user whom getToken has named after that presumption, even if the session refused the token. */
-  author?: string;
-  /** The token request that verifyAuthor waits for. */
-  private authorRequest?: Promise<unknown>;
   private currentClientId: string;
   private subscription: Subscription;
   private outbox: Outbox;
@@ -243,20 +237,7 @@ export class Session extends StateEmitter<SessionEvents> {
     if (!storedEdits || this.subject !== undefined || this.lastSubject || this.error) return;
     this.lastSubject = storedEdits.readLastSubject();
     this.isLastSubjectFinal = storedEdits.lastSubject !== undefined;
-    void this.prefetchToken();
-  }
-
-  /**
-   * Asks for the author of the first edit under a presumed subject. If getToken fails, that subject is final.
-   * @internal
-   */
-  verifyAuthor(): void {
-    if (this.error) return;
-    this.authorRequest ??= this.prefetchToken().then(() => (this.isSubjectPresumed = false));
-  }
-
-  private prefetchToken(): Promise<unknown> {
-    return this.requestToken().catch((error: BivaneError) => {
+    this.requestToken().catch((error: BivaneError) => {
       if (!isTransientError(error)) this.endSession(error);
     });
   }
@@ -268,11 +249,6 @@ export class Session extends StateEmitter<SessionEvents> {
   private async fetchToken(): Promise<string> {
     try {
       const { token, subject } = await this.context.fetchCredentials(this.documentId);
-      if (this.isSubjectPresumed) {
-        this.isSubjectPresumed = false;
-        this.author = subject;
-        this.persistence?.presumeSubject(subject);
-      }
       validateSubject(subject, this.subject);
       this.subject = subject;
       this.persistence?.recordSubject(subject);
@@ -419,8 +395,7 @@ export class Session extends StateEmitter<SessionEvents> {
     if (mayResend && error.code !== "deleted") error = markOutcomeUnknown(error);
     this.error = error;
     this.stream.close(error);
-    const tokenRequest = this.subject === undefined ? this.tokenRequest : this.authorRequest;
-    this.persistence?.close(error, tokenRequest);
+    this.persistence?.close(error, this.subject === undefined ? this.tokenRequest : undefined);
     if (error.code === "deleted") void this.context.storedEdits?.eraseDocument(this.documentId);
     this.outbox.rejectAll(error);
     this.emitState();

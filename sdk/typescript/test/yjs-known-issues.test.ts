@@ -155,16 +155,24 @@ describe("a subdocument is edited and reloaded many times offline", () => {
   );
 });
 
-describe("a provider with a store reconnects after it has unloaded an unsaved subdocument", () => {
+describe.each([
+  ["with a store", true],
+  ["whose status listener", false],
+])("a provider %s reconnects after it has unloaded an unsaved subdocument", (_name, hasStore) => {
   let isSaved: boolean;
   beforeEach(async () => {
-    const [doc, store] = [new Y.Doc(), new FixedStore(getDocumentId(), [])];
+    const [doc, store] = [new Y.Doc(), hasStore ? new FixedStore(getDocumentId(), []) : null];
     const getToken = (id: string) =>
       id === getDocumentId() ? "" : Promise.reject(new Error("unavailable"));
     const client = createClient({ sites: selectSite(getCluster()), store, getToken });
     const provider = new YjsProvider(client, getDocumentId(), doc);
     await changeInstances(doc, [insertText]);
+    const reconnect = ({ status }: { status: string }) => {
+      if (status === "disconnected") provider.connect();
+    };
+    if (!hasStore) provider.on("status", reconnect);
     provider.disconnect();
+    provider.off("status", reconnect);
     provider.connect();
     await provider.waitSynced();
     await provider.session.waitSaved();

@@ -35,6 +35,8 @@ export interface SyncContext {
   readOnly: boolean;
   /** The origin of the transactions that apply stored updates. */
   origin: unknown;
+  /** The only user whose tokens the session takes. Default: that of the client. */
+  subject?: string;
   reportWarning: (error: BivaneError) => void;
 }
 
@@ -66,7 +68,7 @@ export class DocumentSync {
     /** The Y.Doc has had local changes without a DocumentSync. Its content does not show deletions. */
     hasLocalChanges = false,
   ) {
-    const { client, readOnly, reportWarning } = context;
+    const { client, readOnly, subject, reportWarning } = context;
     const yjs = (this.yjsOptions = { keepDeleted: !doc.gc });
     const source = {
       adoptEdits: (restored: RestoredEdits, metadata?: QueueMetadata) =>
@@ -75,7 +77,8 @@ export class DocumentSync {
       handleStoreRead: this.scheduleRelease,
       handleRestart: (reason: BivaneError) => this.handleRestart(reason),
     };
-    const session = (this.session = client.openSession(documentId, { readOnly }, { yjs, source }));
+    const overrides = { yjs, source, ...(subject && { subject }) };
+    const session = (this.session = client.openSession(documentId, { readOnly }, overrides));
     this.tracker = new ChangeTracker(doc, session.persistence);
     this.detector = new ConflictDetector(doc, documentId);
     this.restored = new RestoredUpdates(doc, this.tracker, this.detector, reportWarning);

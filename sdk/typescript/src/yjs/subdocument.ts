@@ -88,7 +88,10 @@ export class Subdocument {
     if (!sync || !this.canInherit(predecessor) || this.predecessors.has(predecessor)) return;
     const [subject, author] = [sync.session.subject, predecessor.author];
     if (subject && author && subject !== author) return;
-    this.inheritSubject(predecessor);
+    if (author && subject === undefined) {
+      sync.session.subject = author;
+      sync.session.persistence?.recordSubject(author);
+    }
     this.predecessors.add(predecessor);
     const adoptUpdates = () => {
       removeListener();
@@ -103,23 +106,6 @@ export class Subdocument {
     if (!predecessor.failure) queueMicrotask(adoptUpdates);
   }
 
-  /** The changes of an earlier instance must not be sent with another user's token. */
-  inheritSubject({ author, doc }: Subdocument): void {
-    const session = this.sync?.session;
-    if (!author || !session || session.subject) return;
-    session.subject = author;
-    session.persistence?.recordSubject(author);
-    // The queue of the same instance, or of a copy, contains that author's changes.
-    const { clients } = this.doc.store;
-    session.isSubjectPresumed = ![...clients.keys()].some((id) => doc.store.clients.has(id));
-    this.verifyAuthor();
-  }
-
-  private verifyAuthor(): void {
-    const { sync } = this;
-    if (sync?.session.isSubjectPresumed && sync.hasOwnChanges) sync.session.verifyAuthor();
-  }
-
   private canInherit(other: Subdocument): boolean {
     return (
       other !== this &&
@@ -132,16 +118,17 @@ export class Subdocument {
   }
 
   private get author(): string | undefined {
-    const { author, subject } = this.sync?.session ?? {};
-    if (author && author !== subject && this.hasOwnChanges) return author;
-    return subject ?? (this.failure && this.context.rootSession.subject);
+    return this.sync?.session.subject ?? (this.failure && this.context.rootSession.subject);
   }
 
   private createSync(): void {
     this.sync?.destroy();
     const predecessors = [...this.unloadedInstances].filter((other) => this.canInherit(other));
+    // Their changes must not be sent with another user's token.
+    const subject = predecessors.map(({ author }) => author).find(Boolean);
+    const context = { ...this.context, subject };
     try {
-      this.sync = new DocumentSync(this.context, this.documentId, this.doc, this.handleSyncChange);
+      this.sync = new DocumentSync(context, this.documentId, this.doc, this.handleSyncChange);
       for (const predecessor of predecessors) this.inheritUpdates(predecessor);
     } catch (error) {
       this.handleFailure(error as BivaneError);
@@ -151,7 +138,6 @@ export class Subdocument {
   private readonly handleSyncChange = (): void => {
     const { doc } = this;
     const { isSynced, error } = this.sync!.state;
-    this.verifyAuthor();
     if (isSynced) this.failure = undefined;
     if (error && error.code !== "closed" && error !== this.failure?.cause)
       this.handleFailure(error);

@@ -101,8 +101,7 @@ export class Subdocuments {
 
   private addChild(doc: Y.Doc, isLoaded: boolean): void {
     // Yjs accepts a destroyed instance again, which has lost its listeners.
-    const previous = this.children.get(doc);
-    if (previous?.isUnloaded) this.removeChild(previous);
+    if (this.children.get(doc)?.isUnloaded) this.removeChild(this.children.get(doc)!);
     if (!this.children.has(doc)) {
       const documentId = `${this.rootDocumentId}/${doc.guid}`;
       const child: Subdocument = new Subdocument(
@@ -124,7 +123,6 @@ export class Subdocuments {
     }
     const child = this.children.get(doc)!;
     if (isLoaded || doc.store.clients.size > 0) child.startSync();
-    if (previous?.isUnloaded && previous.hasOwnChanges) child.inheritSubject(previous);
     this.updateChild(child);
   }
 

@@ -1,0 +1,50 @@
+package storage_test
+
+import (
+	"bytes"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/knownbug"
+)
+
+// journal/bug-damage-on-low-disk-stops-node.md
+func TestDamagedBlockOnANearlyFullDiskDoesNotStopTheStore(t *testing.T) {
+	fs := newQuotaFS(t)
+	store, err := tryOpenStore(t, fs, fs.directory, 0)
+	require.NoError(t, err)
+	prefix := string(makeReplicaKey(0))
+	key, value := []byte(prefix+"last"), makeRandomBytes(1000)
+	store.Set(key, value)
+	store.fill(prefix, 8, mebibyte)
+	store.close()
+	store, err = tryOpenStore(t, fs, fs.directory, 0)
+	require.NoError(t, err)
+
+	paths, err := filepath.Glob(filepath.Join(fs.directory, "*.sst"))
+	require.NoError(t, err)
+	index := slices.IndexFunc(paths, func(path string) bool { return bytes.Contains(readFile(t, fs, path), value) })
+	require.NotEqual(t, -1, index)
+	flipBit(t, fs, paths[index], bytes.Index(readFile(t, fs, paths[index]), value))
+	fs.setFreeBytes(4 * mebibyte)
+	store.ReleaseCache()
+
+	// The read never returns if the store fails.
+	finished := make(chan struct{})
+	go func() {
+		store.Get(key)
+		close(finished)
+	}()
+	var symptom error
+	select {
+	case symptom = <-store.failures:
+		require.ErrorIs(t, symptom, syscall.ENOSPC)
+	case <-finished:
+		store.close()
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
