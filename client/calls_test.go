@@ -135,6 +135,6 @@ func TestRepeatedMoveFencesItsFirstAttempt(t *testing.T) {
 	require.NoError(t, err)
 	for index := range uint64(2) {
 		attempt := receiveValue(t, attempts)
-		require.Equal(t, []any{true, index + 1, true}, []any{attempt.IsFencedByClient, attempt.FenceCount, attempt.HasAbandonedAttempt})
+		require.Equal(t, []any{true, index + 1, index > 0}, []any{attempt.IsFencedByClient, attempt.FenceCount, attempt.HasAbandonedAttempt})
 	}
 }

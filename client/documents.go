@@ -95,8 +95,7 @@ func (c *Client) Move(ctx context.Context, documentID, site string) (*Location, 
 		return nil, failure
 	}
 	var response *protocol.Response
-	// An earlier Move, which may be that of another process, can have left an attempt without an answer.
-	attempts := fencer{documentID: documentID, hasAttempt: true}
+	attempts := fencer{documentID: documentID}
 	err := c.retryOperation(ctx, documentID, func(conn *connection, token string) error {
 		fence, err := attempts.fetchFence(ctx, conn, token)
 		if err != nil {

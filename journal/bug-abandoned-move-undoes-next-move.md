@@ -7,12 +7,14 @@
 **Cause.** A request outlives its client by up to 5 s. When the second move interrupted the first, the owner redirected the first request, and its router
 sent it again. The second command had only one attempt, which did not raise the fence count.
 
-**Fix.** The request of an interrupted move gets `unavailable`, so only its client can repeat it. The Go library, and so `doc move`, also raises the count
-with its first attempt. That excludes an earlier fenced attempt that still waits, or whose redirect is on its way.
+**Fix.** The request of an interrupted move gets `unavailable`, so only its client can repeat it.
 
-**Cost.** Each move of the Go library commits a fence, which makes a concurrent snapshot of the document repeat its attempt. An HTTP move that a repair interrupts gets 503.
+**Cost.** An HTTP move that a repair interrupts gets 503.
 
-**Still open.** From reading, and not shown on separate processes: an earlier attempt that only waits can still follow a move without `is_retry`, such as the first attempt of the TypeScript library. One without `fence_count` can follow any move. No fix was tried for these.
+**Still open.** From reading, and not shown on separate processes: an earlier attempt that only waits can still follow a move without `is_retry`, such as the first attempt of either library or of `doc move`. One without `fence_count` can follow any move.
 
-**Test.** `TestPreemptedRequestDoesNotUndoTheNextMove` in `internal/node/fabric`, and `TestRepeatedMoveFencesItsFirstAttempt` in `client`.
+**Attempt.** In c9113ce1, the Go library raised the count with its first attempt. A model tester showed that 24 concurrent moves to one site then all failed, and that a refused move
+made a slow snapshot fail. That part was undone.
+
+**Test.** `TestPreemptedRequestDoesNotUndoTheNextMove` in `internal/node/fabric`.
 `TestWaitingAttemptDoesNotUndoAMoveWithoutIsRetry` is expected to fail.
