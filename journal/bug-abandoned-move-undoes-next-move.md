@@ -14,7 +14,8 @@ sent it again. The second command had only one attempt, which did not raise the 
 **Still open.** From reading, and not shown on separate processes: an earlier attempt that only waits can still follow a move without `is_retry`, such as the first attempt of either library or of `doc move`. One without `fence_count` can follow any move.
 
 **Attempt.** In c9113ce1, the Go library raised the count with its first attempt. A model tester showed that 24 concurrent moves to one site then all failed, and that a refused move
-made a slow snapshot fail. That part was undone.
+made a slow snapshot fail. That part was undone, and the original case still passes.
+With or without it, four of six concurrent commands for different sites timed out in that tester's run.
 
 **Test.** `TestPreemptedRequestDoesNotUndoTheNextMove` in `internal/node/fabric`.
 `TestWaitingAttemptDoesNotUndoAMoveWithoutIsRetry` is expected to fail.
