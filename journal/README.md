@@ -276,6 +276,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Simulated overloads miss bounds of I10](bug-overload-bounds.md)
 - [A stored queue above 128 MiB was never sent](bug-oversized-stored-queue.md)
 - [One part of a backup looked like the whole](bug-partial-backup-looks-whole.md)
+- [Pastes by y-websocket during an outage are lost (open)](bug-pastes-during-outage-are-lost.md)
 - [Each PATCH left a permanent client record](bug-patch-leaves-permanent-record.md)
 - [A resumed node reported its pause as a blocked event loop](bug-pause-reported-as-blocked-loop.md)
 - [Peer connections took the store's file descriptors](bug-peers-take-store-descriptors.md)
@@ -395,6 +396,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A node with an unconfirmed clock ended a y-websocket client that had a valid token](bug-unconfirmed-clock-ends-y-websocket.md)
 - [An undo turned a saved emoji into U+FFFD](bug-undo-corrupts-saved-emoji.md)
 - [A change that Yjs cannot encode ended the process](bug-unencodable-yjs-change.md)
+- [A deleted document's update stays in an unlinked file (open)](bug-unlinked-file-keeps-deleted-update.md)
 - [On a nearly full disk, a few small deleted documents kept their edits](bug-unpatchable-block.md)
 - [An unregistered replica blocks its node's drain](bug-unregistered-replica-blocks-drain.md)
 - [A closed y-websocket connection held an update outside the memory budget](bug-unreserved-held-yjs-update.md)
