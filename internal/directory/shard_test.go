@@ -28,7 +28,7 @@ func newLegacyRestoredRecord(groupID uint64, lost *wire.Record) *wire.Record {
 	return record
 }
 
-// journal/bug-earlier-restore-names-no-group.md
+// journal/bugs/earlier-restore-names-no-group.md
 func TestSecondRestoreReplacesTheGroupThatALegacyRestoreReplaced(t *testing.T) {
 	first := newCreatedRecord(1)
 	restored := newRestoredRecord(3, newLegacyRestoredRecord(2, first), 2)

@@ -11,7 +11,7 @@ import (
 )
 
 // A move often follows an open at its target, whose cache then has the document's content. The transfer
-// omits that content from the log entries, and the target puts it back. journal/one-copy-moves.md has the figures.
+// omits that content from the log entries, and the target puts it back. journal/decisions/one-copy-moves.md has the figures.
 
 // minOmittedBytes is the content below which a document is sent whole, because caches do not keep it.
 const minOmittedBytes = 4 << 10

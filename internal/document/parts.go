@@ -15,7 +15,7 @@ const (
 	// turns and the syncs of every document on the replicas' nodes. It is a power of two.
 	partBytes = 128 << 10
 	// partInterval is the time that a document takes to propose partBytes, which leaves the replicas'
-	// disks free for other documents between two parts. journal/large-writes.md has the figures.
+	// disks free for other documents between two parts. journal/decisions/large-writes.md has the figures.
 	partInterval = 2 * time.Millisecond
 	// maxPacingCredit is how much of a late timer the next proposals make up for.
 	maxPacingCredit = 4 * partInterval

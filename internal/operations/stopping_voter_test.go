@@ -8,7 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// journal/bug-safe-to-stop-beside-unreachable-voter.md
+// journal/bugs/safe-to-stop-beside-unreachable-voter.md
 func TestCoVoterOfStoppingNodeIsNotSafeToStop(t *testing.T) {
 	for voter, expected := range map[*wire.NodeStatus]bool{
 		{State: StateStopping}: false, {State: StateUnreachable}: false, {State: StateDiskStalled}: false,

@@ -12,7 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
-// journal/bug-damage-on-low-disk-stops-node.md
+// journal/bugs/damage-on-low-disk-stops-node.md
 func TestDamagedBlockOnANearlyFullDiskDoesNotStopTheStore(t *testing.T) {
 	fs := newQuotaFS(t)
 	store, err := tryOpenStore(t, fs, fs.directory, 0)

@@ -74,7 +74,7 @@ func (c *Core) handleHeartbeat(heartbeat *wire.RaftMessage) {
 // that was news. Election messages carry the position of their sender's configuration. Without it, new
 // voters that missed the end of a joint configuration would wait for the old ones indefinitely.
 //
-// Unlike in Raft, the commit may be of a term above the replica's own (journal/library-assumptions.md).
+// Unlike in Raft, the commit may be of a term above the replica's own (journal/decisions/library-assumptions.md).
 func (c *Core) LearnCommit(committed Position) bool {
 	if c.role == RoleLeader || !c.log.HasUnapplied(committed) {
 		return false

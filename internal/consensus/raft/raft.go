@@ -8,7 +8,7 @@
 // on a leader, so that an idle group costs nothing. Safety depends on none of those decisions (I1).
 //
 // etcd's Raft library supplies the flow control, and is the reference that tests compare these rules
-// with. journal/library-assumptions.md lists the differences.
+// with. journal/decisions/library-assumptions.md lists the differences.
 package raft
 
 import (

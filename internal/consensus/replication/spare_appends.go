@@ -10,7 +10,7 @@ import (
 )
 
 // A commit needs only the nearest quorum. Appends to the other, spare voters wait briefly, so that
-// the edits of many documents share one frame and one sync there. journal/cpu-per-edit.md has the figures.
+// the edits of many documents share one frame and one sync there. journal/decisions/cpu-per-edit.md has the figures.
 const (
 	// maxUncommittedDelay is what a commit loses when a voter of the nearest quorum stalls.
 	maxUncommittedDelay = 40 * time.Millisecond

@@ -47,7 +47,7 @@ func TestYoungerRequestsWaitWhileTheOldestWaitsForTheBudget(t *testing.T) {
 	})
 }
 
-// journal/bug-large-yjs-requests-collapse.md
+// journal/bugs/large-yjs-requests-collapse.md
 func TestWaitingRequestDoesNotKeepMemoryFromTheOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shareBytes = 100 << 20

@@ -22,7 +22,7 @@ func measureLiveHeap() int {
 	return int(statistics.HeapAlloc)
 }
 
-// journal/bug-yjs-snapshot-exceeds-memory.md. The test is not parallel, because it measures the heap of the process.
+// journal/bugs/yjs-snapshot-exceeds-memory.md. The test is not parallel, because it measures the heap of the process.
 func TestYjsSnapshotStaysWithinTheMemoryBudget(t *testing.T) {
 	const budgetBytes = 16 << 20
 	loop, fabric := capacitytest.NewLoop(), servicetest.New(t)

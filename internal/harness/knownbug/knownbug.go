@@ -1,4 +1,4 @@
-// Package knownbug marks tests that show an open bug. The README's known issues list each of them.
+// Package knownbug marks tests that show an open bug. docs/reference/known-issues.md lists each of them.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, symptom error) {
 	t.Helper()
 	if symptom == nil {
-		t.Fatal("the known bug did not appear: make this a regression test, and remove the bug from the README's known issues")
+		t.Fatal("the known bug did not appear: make this a regression test, and remove the bug from docs/reference/known-issues.md")
 	}
 	t.Logf("expected failure: %v", symptom)
 }

@@ -2,7 +2,7 @@
 //
 // An ordinary system call wakes the runtime's monitor thread in case it blocks, and one that does
 // block moves its processor to another thread. A typical node is idle between edits, so it would pay
-// for those wake-ups on every message and sync. journal/cpu-per-edit.md has the figures.
+// for those wake-ups on every message and sync. journal/decisions/cpu-per-edit.md has the figures.
 package nonblocking
 
 import (

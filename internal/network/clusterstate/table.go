@@ -3,7 +3,7 @@
 //
 // Delivery is causal: a node handles a message only when it has every entry that the sender had, or a
 // newer one. An entry can so fence a process, because nobody who has heard from its successor, even
-// indirectly, still accepts it. journal/cluster-state.md compares this with other designs.
+// indirectly, still accepts it. journal/decisions/cluster-state.md compares this with other designs.
 package clusterstate
 
 import (

@@ -2,7 +2,7 @@ package link
 
 import "time"
 
-// Rates are in bytes per second. journal/uplink.md has the measurements behind these values.
+// Rates are in bytes per second. journal/decisions/uplink.md has the measurements behind these values.
 const (
 	minUplinkRate = 2e6 / 8
 	maxUplinkRate = 10e9 / 8

@@ -32,7 +32,7 @@ type Config struct {
 	SiteCacheSize int
 	// UpkeepPeriod, if set, replaces lazy upkeep with a round of exchanges in each period. That
 	// tracks changed RTTs of idle links sooner. It is off because it multiplies idle traffic without
-	// improving lookups; set it where routes change often. See journal/overlay-upkeep.md.
+	// improving lookups; set it where routes change often. See journal/decisions/overlay-upkeep.md.
 	UpkeepPeriod time.Duration
 }
 

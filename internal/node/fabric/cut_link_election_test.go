@@ -12,7 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// journal/bug-only-connected-voter-is-not-elected.md
+// journal/bugs/only-connected-voter-is-not-elected.md
 func TestOnlyVoterThatReachesAQuorumIsElected(t *testing.T) { checkElectionBesideCutLink(t, false) }
 
 func TestOnlyVoterThatReachesAQuorumIsElectedWhileOthersCampaign(t *testing.T) {

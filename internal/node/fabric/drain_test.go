@@ -151,7 +151,7 @@ func TestNodeWithAnUnregisteredReplicaIsNotDrained(t *testing.T) {
 	require.NoError(t, c.removeTarget(target, operations.RemoveDrained))
 }
 
-// journal/bug-unregistered-replica-blocks-drain.md
+// journal/bugs/unregistered-replica-blocks-drain.md
 func TestDrainMovesAnUnregisteredReplica(t *testing.T) {
 	c, older, newer := missTwoCreations(t)
 	older.mountDisks(3)

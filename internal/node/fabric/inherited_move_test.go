@@ -11,7 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// journal/bug-slow-move-blocks-repair.md
+// journal/bugs/slow-move-blocks-repair.md
 func TestRepairPreemptsAnInheritedMove(t *testing.T) {
 	// The repair of a closed document starts 25 s into an outage, and its transfer takes 3 s.
 	const repairTimeout = 40 * time.Second

@@ -83,7 +83,7 @@ func TestLargeWritesThroughAnotherSiteMakeNoLargeFrame(t *testing.T) {
 	c.checkSnapshotAndEdits(snapshot, edit)
 }
 
-// journal/bug-incomplete-payload-keeps-memory.md
+// journal/bugs/incomplete-payload-keeps-memory.md
 func TestIncompletePayloadOfARestartedNodeIsReleased(t *testing.T) {
 	for _, isRestarted := range []bool{true, false} {
 		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {

@@ -124,7 +124,7 @@ func TestMoveThatHasPreemptedAnotherGetsNoTerminalError(t *testing.T) {
 	require.Contains(t, failure.Message, "interrupted another")
 }
 
-// journal/bug-abandoned-move-undoes-next-move.md
+// journal/bugs/abandoned-move-undoes-next-move.md
 func TestPreemptedRequestDoesNotUndoTheNextMove(t *testing.T) {
 	for siteIndex := range 2 {
 		t.Run(getSiteName(siteIndex), func(t *testing.T) {
@@ -137,7 +137,7 @@ func TestPreemptedRequestDoesNotUndoTheNextMove(t *testing.T) {
 	}
 }
 
-// journal/bug-abandoned-move-undoes-next-move.md
+// journal/bugs/abandoned-move-undoes-next-move.md
 func TestWaitingAttemptDoesNotUndoAMoveWithoutIsRetry(t *testing.T) {
 	c, _ := startTransferCluster(t, 64<<10, 3, 1<<20)
 	waitingAttempt := newFencedMove(targetSiteIndex, 0, false)

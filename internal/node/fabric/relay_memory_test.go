@@ -14,7 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
-// journal/bug-relay-queues-exceed-memory.md
+// journal/bugs/relay-queues-exceed-memory.md
 func TestRelaysOfManyMovesStayWithinTheMemoryBudget(t *testing.T) {
 	const capacityBytes, documentCount, documentBytes = 16 << 20, 96, 1 << 20
 	c, _ := startTransferCluster(t, 1<<20, 0, 0)

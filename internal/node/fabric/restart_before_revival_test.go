@@ -8,7 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// journal/bug-restarted-newer-document-loses-id.md
+// journal/bugs/restarted-newer-document-loses-id.md
 func TestNewerDocumentKeepsItsIDAfterARestartBeforeTheSecondRevival(t *testing.T) {
 	c := startClusterForShardLoss(t)
 	areas := c.listAreasWithoutShard()

@@ -88,7 +88,7 @@ func TestEitherARestoreOrAConcurrentFirstEditFillsAnEmptyDocument(t *testing.T) 
 	}
 }
 
-// journal/bug-restore-verifies-other-content.md
+// journal/bugs/restore-verifies-other-content.md
 func TestPartIsRepeatedOnlyForAnotherRun(t *testing.T) {
 	c := newCluster(t)
 	isRepeated := func(runID uint64) bool {

@@ -40,7 +40,7 @@ func TestDocumentWithALargePartIsRestoredAtItsEntrySite(t *testing.T) {
 	require.Equal(t, getSiteName(1), c.submitRead(5, 0).Page.Owner)
 }
 
-// journal/bug-restore-fails-at-stopped-site.md
+// journal/bugs/restore-fails-at-stopped-site.md
 func TestDocumentIsRestoredElsewhereIfItsEntrySiteHasStopped(t *testing.T) {
 	for _, sizeBytes := range []int{1, 1 << 20} {
 		for _, outageDuration := range []time.Duration{0, 10 * time.Second} {

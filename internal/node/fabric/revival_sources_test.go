@@ -172,7 +172,7 @@ func TestDocumentCreatedAfterARevivalByTheFirstReleaseSurvivesTheNext(t *testing
 	}
 }
 
-// journal/bug-loss-test-fails-on-busy-host.md
+// journal/bugs/loss-test-fails-on-busy-host.md
 func TestRevivalWaitsForItsRepairWhileOtherRevivalsFinish(t *testing.T) {
 	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
 	c.appendEdits(c.listAreasWithoutShard()[0], 1, "a")

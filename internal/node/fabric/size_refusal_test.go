@@ -30,7 +30,7 @@ func startLargeRepair(t *testing.T, spareBytes int64) (c *cluster, survivors []*
 	}
 }
 
-// journal/bug-transfers-overfill-node.md
+// journal/bugs/transfers-overfill-node.md
 func TestRefusedSizeAffectsNoOtherDocument(t *testing.T) {
 	c, survivors, isRepaired := startLargeRepair(t, largeDocumentBytes/2)
 	require.False(t, c.RunUntil(3*time.Minute, func() bool {
@@ -61,7 +61,7 @@ func TestMoveUsesAnotherNodeOfItsSiteAfterARefusedSize(t *testing.T) {
 	}
 }
 
-// journal/bug-return-ignores-retained-copy.md
+// journal/bugs/return-ignores-retained-copy.md
 func TestDocumentReturnsToItsRetainedCopyWithoutSpareDiskSpace(t *testing.T) {
 	c, survivors, isRepaired := startLargeRepair(t, 1<<30)
 	require.True(t, c.RunUntil(3*time.Minute, isRepaired))
@@ -98,7 +98,7 @@ func TestDocumentReturnsToItsRetainedCopyWithoutSpareDiskSpace(t *testing.T) {
 	knownbug.ExpectFailure(t, symptom)
 }
 
-// journal/bug-follower-size-refusal-fails-move.md
+// journal/bugs/follower-size-refusal-fails-move.md
 func TestMoveChoosesOtherFollowersAfterARefusedSize(t *testing.T) {
 	c, _ := startTransferCluster(t, 1<<20, 4, largeDocumentBytes/4)
 	c.moveDocument(targetSiteIndex)

@@ -12,7 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/operations"
 )
 
-// journal/bug-status-omits-half-restored-documents.md
+// journal/bugs/status-omits-half-restored-documents.md
 func TestStatusShowsAHalfRestoredDocument(t *testing.T) {
 	c := newCluster(t)
 	part := &wire.DocumentPart{Edits: []*wire.Edit{{Seq: 1, ClientId: "writer", ClientSeq: 1, Data: []byte("a")}}}
@@ -27,7 +27,7 @@ func TestStatusShowsAHalfRestoredDocument(t *testing.T) {
 	knownbug.ExpectFailure(t, symptom)
 }
 
-// journal/bug-drain-waits-for-full-site.md
+// journal/bugs/drain-waits-for-full-site.md
 func TestDrainEndsOrStatusExplainsItWhileAnotherSiteIsFull(t *testing.T) {
 	c := newCluster(t)
 	target, domainsWithSpace := &wire.Target{Site: c.Nodes()[0].Self.Site}, map[string]bool{}

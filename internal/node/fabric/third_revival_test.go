@@ -62,7 +62,7 @@ func (c *cluster) reviveShardAThirdTime(older, newer missedDisks) (holders []*wo
 	return holders, partition.Heal
 }
 
-// journal/bug-third-revival-erases-serving-document.md
+// journal/bugs/third-revival-erases-serving-document.md
 func TestReturnedTombstoneOrRestoreDoesNotEraseAServingDocument(t *testing.T) {
 	runWithMissedTombstoneOrRestore(t, func(_ *testing.T, c *cluster, older, newer missedDisks) {
 		_, healPartition := c.reviveShardAThirdTime(older, newer)
@@ -113,7 +113,7 @@ func (c *cluster) deleteBeforeRevival(siteIndex int) {
 	c.RunFor(time.Minute)
 }
 
-// journal/bug-restarted-node-keeps-deleted-id.md
+// journal/bugs/restarted-node-keeps-deleted-id.md
 func TestReplicaOfADeletedIDIsErasedAfterRestartsWithoutItsHomeShard(t *testing.T) {
 	c := startClusterForShardLoss(t)
 	areas := c.listAreasWithoutShard()

@@ -134,7 +134,7 @@ func TestBackupIsIncompleteWhileTheHomeShardsMayLackDocuments(t *testing.T) {
 	require.Equal(t, []string{"documents may be missing, because a node is down"}, summary.Failures)
 }
 
-// journal/bug-restore-verifies-other-content.md
+// journal/bugs/restore-verifies-other-content.md
 func TestFirstRestoreAcceptsEditsAfterItsOwnRetriedPart(t *testing.T) {
 	servePage := servePages(func() uint64 { return 1 })
 	file, attemptCount := writeFile(t, newFakeCluster(link.WireVersion, servePage)), 0

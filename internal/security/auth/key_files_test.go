@@ -32,7 +32,7 @@ func runForEachRemoval(t *testing.T, test func(t *testing.T, removeKeys func(pat
 	}
 }
 
-// journal/bug-removed-token-key-stays-valid.md
+// journal/bugs/removed-token-key-stays-valid.md
 func TestRemovingTheOnlyKeyOfOneFileRevokesIt(t *testing.T) {
 	runForEachRemoval(t, func(t *testing.T, removeKeys func(string)) {
 		old, next := authtest.NewIssuer(t), authtest.NewIssuer(t)

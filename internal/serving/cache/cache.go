@@ -8,7 +8,7 @@
 // Missing content comes from the tier above: for a gateway from the node that routes the document for
 // the site, and for that node from the owner. It follows the response in a stream of small chunks, which
 // costs no further round trip, and which a later request continues where it was interrupted.
-// journal/site-cache.md has the alternatives.
+// journal/decisions/site-cache.md has the alternatives.
 package cache
 
 import (

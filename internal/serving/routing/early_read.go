@@ -13,7 +13,7 @@ import (
 // An early read travels with a route's first lookup. The home shard's voters pass it to the owner, which
 // answers the router directly, so the lookup costs only a detour and not a round trip. It is just a
 // shortcut over links that are open: the router also sends its ordinary attempt when it has the record,
-// and the owner serves whichever copy arrives first. journal/distant-opens.md has the figures.
+// and the owner serves whichever copy arrives first. journal/decisions/distant-opens.md has the figures.
 const (
 	// earlyReadPathCount voters get the read, because the router cannot know which is on the way to the owner.
 	earlyReadPathCount = 3

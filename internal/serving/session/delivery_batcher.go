@@ -19,7 +19,7 @@ const (
 
 // deliveryBatcher delivers a gateway feed's pages to many sessions. A pass starts after the turn that sends the
 // acks and the pushes to other nodes, and takes several short turns. The pages that arrive meanwhile are
-// merged for the next one. journal/fan-out.md has the figures.
+// merged for the next one. journal/decisions/fan-out.md has the figures.
 type deliveryBatcher struct {
 	feed  *feed
 	timer *host.Timer

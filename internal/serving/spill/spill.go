@@ -4,7 +4,7 @@
 // that of its neighbours. It falls slowly afterwards.
 //
 // The comparison keeps a region that is busy as a whole from passing its clients around,
-// which would only add work (I10). journal/spill.md has the measurements.
+// which would only add work (I10). journal/decisions/spill.md has the measurements.
 package spill
 
 import (

@@ -98,7 +98,7 @@ test("an unloaded instance that outlasts disconnect refuses the next user's toke
   expect(provider.state.error).toBeUndefined();
 });
 
-// journal/bug-subdocument-edit-has-previous-author.md
+// journal/bugs/subdocument-edit-has-previous-author.md
 describe("the next user types in a reloaded subdocument", () => {
   let authors: unknown;
   beforeEach(async () => {

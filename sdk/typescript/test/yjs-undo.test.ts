@@ -78,7 +78,7 @@ test("an undo restores a pair between whose deleted halves another author has ty
   await expectText("x😁👍");
 });
 
-// journal/bug-concurrent-edits-double-saved-emoji.md
+// journal/bugs/concurrent-edits-double-saved-emoji.md
 test.fails.each([
   ["👍", "😁👍", "😁👍", "😁😁👍"],
   ["👍", "😁👍", "", "😁"],
@@ -149,21 +149,21 @@ test("an observer deletes the unpaired high surrogate that its transaction has i
   await expectText("ab");
 });
 
-// journal/bug-edit-after-unpaired-surrogate.md
+// journal/bugs/edit-after-unpaired-surrogate.md
 test.fails("an unpaired high surrogate is deleted before its transaction ends", async () => {
   const { doc, setText, expectText } = openEditor("");
   doc.transact(() => ["a\ud83db", "ab"].forEach((text) => setText(text)), "editor");
   await expectText("ab");
 });
 
-// journal/bug-batched-differences-corrupt-emoji.md
+// journal/bugs/batched-differences-corrupt-emoji.md
 test.fails("one transaction inserts a pair and replaces its low half", async () => {
   const { doc, setText, expectText } = openEditor("ok ");
   doc.transact(() => ["ok 😁", "ok 😀"].forEach((text) => setText(text)), "editor");
   await expectText("ok 😀");
 });
 
-// journal/bug-undo-corrupts-saved-emoji.md
+// journal/bugs/undo-corrupts-saved-emoji.md
 test.fails.each(["transaction", "observer"])("a nested undo restores emoji: %s", async (caller) => {
   const { doc, undoManager, setText, expectText } = openEditor("👍 ok");
   setText("😁😁👍 ok");
@@ -176,7 +176,7 @@ test.fails.each(["transaction", "observer"])("a nested undo restores emoji: %s",
   await expectText("👍 ok");
 });
 
-// journal/bug-insertion-inside-pair-diverges-editor.md
+// journal/bugs/insertion-inside-pair-diverges-editor.md
 test.fails("an editor shows the stored text after a newline within a pair is deleted", async () => {
   const { doc, expectText } = openEditor("😁 ok");
   const text = doc.getArray<Y.Text>().get(0);

@@ -32,7 +32,7 @@ describe("behind deploy/nginx.conf", () => {
   });
 });
 
-// journal/bug-nginx-refuses-valid-ids.md
+// journal/bugs/nginx-refuses-valid-ids.md
 describe.each(["../../../a", "a\0b"])("the document ID %j", (documentId) => {
   let hasOpened: boolean;
   beforeEach(async () => {

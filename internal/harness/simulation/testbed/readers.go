@@ -8,7 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
-// clientMessageCost is what a saturated gateway spends on a message outside the event loop (journal/gateway-io.md).
+// clientMessageCost is what a saturated gateway spends on a message outside the event loop (journal/decisions/gateway-io.md).
 const clientMessageCost = 3400 * time.Nanosecond
 
 // inputMessage waits in a socket for its reader.

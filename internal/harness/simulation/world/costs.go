@@ -6,7 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/host"
 )
 
-// The CPU time of each operation on one core of a server. journal/simulated-overload.md compares their
+// The CPU time of each operation on one core of a server. journal/decisions/simulated-overload.md compares their
 // sums with real nodes. A timer costs only what it reads, writes and sends.
 const (
 	// wakeUpCost includes the system call that reads a socket.

@@ -1,29 +1,0 @@
-# Simulated overloads miss bounds of I10
-
-This bug is only partly fixed.
-
-## Who found it
-
-`bivane-bench simulate overload --seed 1 --runs 18`, run by a model acting as an independent tester.
-
-## How it showed
-
-Five seeds failed at 6312968, three with late answers.
-
-## Cause and fix
-
-| symptom | cause | change |
-|---|---|---|
-| Answers after 8.0 and 8.8 s in `storm` | A [deferred open restarted its deadline](bug-restarted-deadline.md) | That fix gave 4.8 and 5.5 s |
-| Answers after 5.1 to 5.5 s | A request waited up to 0.7 s in its socket before its time started, and its timer was late | A busy node deducts its delay from the deadline. One `edits` seed lost 10% of its goodput, and the other gained 4% |
-| False failovers and late answers in `downloads`, from a slowdown of 30 | The owner's event loop made no progress for over 700 ms, which its peers take for a hang | None. A longer wait would break the failover of a hung owner within 1 s |
-| 69% of the capacity in `creations`, at a slowdown of 40 | Not established | None. Neither change above affected it |
-| The latency is still high 5 s after a `storm` | Not established. The target is idle for 3 s, and then uses all its CPU again | None |
-
-With the [original strictness](bug-weakened-load-checks.md), seeds 5, 6, 12 and 15 fail, and only seed 15 has a late answer (6.4 s).
-The misses that `docs/performance-load.md` records for real nodes were not measured again.
-
-## Test
-
-`mailbox.TestWaitInTheSocketCountsTowardTheDeadline`, and `TestEachLoadSlowsASiteWithoutACollapse` with 5 s. Its load `storm` may miss
-the bound on the later latency. `TestDownloadsFromAVerySlowNodeCauseNoFailover` and `TestCreationsKeepTheirGoodputAtAVerySlowNode` are expected to fail.

@@ -1,16 +1,0 @@
-# Pastes by y-websocket during an outage are lost (open)
-
-**Found by** a model acting as an independent tester, in one run of each case and without a control.
-
-**Symptom.** Two of three nodes were paused. Clients of 58 documents sent updates to the third and left after 300 ms, 35 of them with three pastes of 150 KB. None was acknowledged (YWS-3).
-
-| Fault | Incomplete documents | At 0ff1d6ab, before [the fix for one paste](bug-update-behind-paste-is-unread.md) |
-|---|---|---|
-| A pause of 25 s | 3 | 48 |
-| SIGTERM during the pause | 34, and those examined lacked all their updates | 32, and those examined had their first paste |
-
-**Cause.** It is unknown. The close may discard unread messages, and the fix for one paste may have made the second case worse.
-
-**Fix.** None was tried.
-
-**Test.** It has none.

@@ -1,11 +1,0 @@
-# A displaced document does not return to its retained copy on a nearly low disk (open)
-
-**Found by** a model that tested the [disk reservations](bug-transfers-overfill-node.md), which cause it. They stay, because repairs filled disks without them.
-
-**Symptom.** A node had 140 MiB above its low-disk threshold, and retained its copy of a document of 100 MiB. That had not returned 129 s after the node (CORE-15). It kept all its replicas elsewhere.
-
-**Cause.** The admission reserves space for the whole document, although the transfer would continue from the copy.
-
-**Fix.** None was tried. The node learns only during the transfer whether its copy is still usable.
-
-**Test.** `TestDocumentReturnsToItsRetainedCopyWithoutSpareDiskSpace` is expected to fail.

@@ -1,0 +1,34 @@
+# No open finishes on very slow uplinks
+
+This bug is open.
+
+## Who found it
+
+The benchmark in [request-path.md](../decisions/request-path.md). A model acting as an independent tester listed it, with two observations of [workday.md](../decisions/workday.md).
+
+## How it shows
+
+At 50 packets a second for each of 80 nodes, 560 concurrent opens saturate the uplinks. None finishes in 20 s, and 6 in a minute. At 100 packets, 130 finish each second.
+
+## Cause
+
+An open needs about 55 frames, so 560 of them need 8 s of the uplinks, which exceeds a request's deadline. The retries keep the queues full.
+From 10 s on, Raft sends over 2,000 messages a second, and about half of them are pre-votes and their answers.
+
+## Attempt
+
+Raising `timeouts.MaxElection` from 4 to 30 s cut the pre-votes from 8,200 to 1,100 in the third 10 s. Other messages took their share: 6 opens finished in 32 s
+instead of 1, with 17 false failovers. It would also break P5, so it was not kept. A fix probably has to admit opens by the network's delay, as nodes do by that of their CPU.
+
+## The two observations
+
+- `bivane status` may stall edits for seconds. With 30,000 documents on three nodes and `status` in a loop, the slowest edit of 5 s took 56 and 104 ms, against 24 and 81 ms without it.
+  The stall did not appear. It was recorded with 20 million documents. The census and the shard audit run in slices of 64 records, between requests.
+  In `fabric.TestStatusOfManyDocumentsDoesNotStallEdits`, the slowest edit takes 21 ms during a status of 0.7 s, and 79 ms if the census is one slice.
+- One node stayed overloaded while `bad-day` was loaded. Loading those 30,000 documents with 100 clients left edits at 12 ms after 45 s, and after each simulated overload the backlog drains.
+
+Neither could be reproduced on one machine. `TestEachLoadSlowsASiteWithoutACollapse` checks the return to normal after an overload.
+
+## Test
+
+`fabric.TestColdOpensFinishOnVerySlowUplinks` is expected to fail.
