@@ -1,4 +1,4 @@
-# Alerts for one cluster that Prometheus scrapes as job="bivane". See docs/monitoring.md.
+# Alerts for one cluster that Prometheus scrapes as job="bivane". See docs/reference/status.md.
 groups:
   - name: bivane
     rules:
@@ -8,7 +8,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} splits have no quorum."
-          runbook: docs/runbooks.md#bivanesplitsunavailable
+          runbook: docs/operations/runbooks.md#bivanesplitsunavailable
 
       - alert: BivaneDocumentsUnreachable
         expr: max by (job) (bivane_unreachable_documents unless bivane_isolated == 1) > 0
@@ -16,7 +16,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} documents have no reachable replica."
-          runbook: docs/runbooks.md#bivanedocumentsunreachable
+          runbook: docs/operations/runbooks.md#bivanedocumentsunreachable
 
       - alert: BivaneDocumentsLost
         expr: max by (job) (bivane_lost_documents unless bivane_isolated == 1) > 0
@@ -24,7 +24,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} documents have lost all their replicas."
-          runbook: docs/runbooks.md#bivanedocumentslost
+          runbook: docs/operations/runbooks.md#bivanedocumentslost
 
       - alert: BivaneHomeShardsUnavailable
         expr: max by (job) (bivane_unavailable_home_shards unless bivane_isolated == 1) > 0
@@ -32,7 +32,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} home shards have no quorum."
-          runbook: docs/runbooks.md#bivanehomeshardsunavailable
+          runbook: docs/operations/runbooks.md#bivanehomeshardsunavailable
 
       - alert: BivaneTooFewFailureDomains
         expr: max by (job) (bivane_missing_failure_domains unless bivane_isolated == 1) > 0
@@ -40,7 +40,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} more failure domains are needed to create documents."
-          runbook: docs/runbooks.md#bivanetoofewfailuredomains
+          runbook: docs/operations/runbooks.md#bivanetoofewfailuredomains
 
       - alert: BivaneClusterReportMissing
         expr: max by (job) (bivane_cluster_reporter) == 0
@@ -48,7 +48,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "No scraped node reports what the home shards register."
-          runbook: docs/runbooks.md#bivaneclusterreportmissing
+          runbook: docs/operations/runbooks.md#bivaneclusterreportmissing
 
       - alert: BivaneRecoveryBlocked
         expr: bivane_blocked_replicas > 0
@@ -56,7 +56,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} restarted replicas wait for a node that is down."
-          runbook: docs/runbooks.md#bivanerecoveryblocked
+          runbook: docs/operations/runbooks.md#bivanerecoveryblocked
 
       - alert: BivaneSplitsUnderReplicated
         expr: sum by (job) (bivane_under_replicated_splits unless bivane_isolated == 1) > 0
@@ -64,7 +64,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} splits lack a replica."
-          runbook: docs/runbooks.md#bivanesplitsunderreplicated
+          runbook: docs/operations/runbooks.md#bivanesplitsunderreplicated
 
       - alert: BivaneRequestsTimingOut
         expr: sum by (job) (rate(bivane_request_timeouts_total[5m])) > 0.001 * sum by (job) (rate(bivane_requests_total[5m]))
@@ -72,7 +72,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "More than 0.1% of requests time out."
-          runbook: docs/runbooks.md#bivanerequeststimingout
+          runbook: docs/operations/runbooks.md#bivanerequeststimingout
 
       - alert: BivaneAcksSlow
         expr: rate(bivane_ack_duration_seconds_bucket{le="0.5"}[5m]) < ignoring (le) 0.99 * rate(bivane_ack_duration_seconds_count[5m])
@@ -80,7 +80,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "More than 1% of acknowledgements take over 500 ms."
-          runbook: docs/runbooks.md#bivaneacksslow
+          runbook: docs/operations/runbooks.md#bivaneacksslow
 
       - alert: BivaneRoutesStale
         expr: sum by (job) (rate(bivane_requests_total{forwards=~"2|3"}[5m])) > 0.01 * sum by (job) (rate(bivane_requests_total[5m]))
@@ -88,7 +88,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "More than 1% of requests are forwarded twice or more."
-          runbook: docs/runbooks.md#bivaneroutesstale
+          runbook: docs/operations/runbooks.md#bivaneroutesstale
 
       - alert: BivaneNodeDown
         expr: up{job="bivane"} == 0
@@ -96,7 +96,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node does not answer scrapes."
-          runbook: docs/runbooks.md#bivanenodedown
+          runbook: docs/operations/runbooks.md#bivanenodedown
 
       - alert: BivaneNodeNotReady
         expr: bivane_ready == 0 unless (bivane_isolated == 1 or bivane_disk_stalled == 1 or bivane_overloaded == 1)
@@ -104,7 +104,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node runs but is not ready."
-          runbook: docs/runbooks.md#bivanenodenotready
+          runbook: docs/operations/runbooks.md#bivanenodenotready
 
       - alert: BivaneNodeOverloaded
         expr: avg_over_time(bivane_overloaded[5m]) > 0.3 or bivane_memory_used_bytes > 0.85 * bivane_memory_capacity_bytes
@@ -112,7 +112,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node is short of CPU or memory."
-          runbook: docs/runbooks.md#bivanenodeoverloaded
+          runbook: docs/operations/runbooks.md#bivanenodeoverloaded
 
       - alert: BivaneNodeIsolated
         expr: bivane_isolated == 1
@@ -120,7 +120,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node reaches no other failure domain."
-          runbook: docs/runbooks.md#bivanenodeisolated
+          runbook: docs/operations/runbooks.md#bivanenodeisolated
 
       - alert: BivaneLinksFlapping
         expr: increase(bivane_link_suspicions_total[5m]) > 10 + 0.5 * sum without (state) (bivane_links)
@@ -128,7 +128,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node keeps suspecting its peers."
-          runbook: docs/runbooks.md#bivanelinksflapping
+          runbook: docs/operations/runbooks.md#bivanelinksflapping
 
       - alert: BivaneDiskSlow
         expr: bivane_disk_stalled == 1 or histogram_quantile(0.99, rate(bivane_sync_duration_seconds_bucket[5m])) > 0.1
@@ -136,14 +136,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Syncs hang, or 1% of them take over 100 ms."
-          runbook: docs/runbooks.md#bivanediskslow
+          runbook: docs/operations/runbooks.md#bivanediskslow
 
       - alert: BivaneDiskDamaged
         expr: increase(bivane_disk_read_errors_total[1h]) > 0 or bivane_quarantined_replicas > 0
         labels: { severity: warning }
         annotations:
           summary: "The disk has returned damaged data."
-          runbook: docs/runbooks.md#bivanediskdamaged
+          runbook: docs/operations/runbooks.md#bivanediskdamaged
 
       - alert: BivaneNodeNearlyFull
         expr: bivane_disk_free_bytes < 0.15 * bivane_disk_size_bytes or bivane_full == 1
@@ -151,7 +151,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node is full, or less than 15% of its disk is free."
-          runbook: docs/runbooks.md#bivanenodenearlyfull
+          runbook: docs/operations/runbooks.md#bivanenodenearlyfull
 
       - alert: BivaneTransfersQueued
         expr: bivane_admission_queue_length > 100
@@ -159,7 +159,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Moves and repairs wait for this node."
-          runbook: docs/runbooks.md#bivanetransfersqueued
+          runbook: docs/operations/runbooks.md#bivanetransfersqueued
 
       - alert: BivaneMovesReversing
         expr: sum by (job) (increase(bivane_move_reversals_total[15m])) > 20 + 0.25 * sum by (job) (increase(bivane_moves_total[15m]))
@@ -167,7 +167,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "More than a quarter of the moves undo an earlier one."
-          runbook: docs/runbooks.md#bivanemovesreversing
+          runbook: docs/operations/runbooks.md#bivanemovesreversing
 
       - alert: BivaneCoordinateInaccurate
         expr: bivane_coordinate_error_ratio > 0.6
@@ -175,7 +175,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node's predicted RTTs are more than 60% off."
-          runbook: docs/runbooks.md#bivanecoordinateinaccurate
+          runbook: docs/operations/runbooks.md#bivanecoordinateinaccurate
 
       - alert: BivaneCertificateExpiring
         expr: bivane_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
@@ -183,4 +183,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node's certificate expires within 30 days."
-          runbook: docs/runbooks.md#bivanecertificateexpiring
+          runbook: docs/operations/runbooks.md#bivanecertificateexpiring

@@ -16,7 +16,7 @@ tests:
           - exp_labels: { job: bivane, severity: critical }
             exp_annotations:
               summary: "3 splits have no quorum."
-              runbook: docs/runbooks.md#bivanesplitsunavailable
+              runbook: docs/operations/runbooks.md#bivanesplitsunavailable
 
   - interval: 1m
     input_series:
@@ -31,7 +31,7 @@ tests:
           - exp_labels: { job: bivane, severity: critical }
             exp_annotations:
               summary: "3 documents have no reachable replica."
-              runbook: docs/runbooks.md#bivanedocumentsunreachable
+              runbook: docs/operations/runbooks.md#bivanedocumentsunreachable
 
   - interval: 1m
     input_series:
@@ -46,7 +46,7 @@ tests:
           - exp_labels: { job: bivane, severity: critical }
             exp_annotations:
               summary: "3 documents have lost all their replicas."
-              runbook: docs/runbooks.md#bivanedocumentslost
+              runbook: docs/operations/runbooks.md#bivanedocumentslost
 
   - interval: 1m
     input_series:
@@ -61,7 +61,7 @@ tests:
           - exp_labels: { job: bivane, severity: critical }
             exp_annotations:
               summary: "3 home shards have no quorum."
-              runbook: docs/runbooks.md#bivanehomeshardsunavailable
+              runbook: docs/operations/runbooks.md#bivanehomeshardsunavailable
 
   - interval: 1m
     input_series:
@@ -76,7 +76,7 @@ tests:
           - exp_labels: { job: bivane, severity: critical }
             exp_annotations:
               summary: "3 more failure domains are needed to create documents."
-              runbook: docs/runbooks.md#bivanetoofewfailuredomains
+              runbook: docs/operations/runbooks.md#bivanetoofewfailuredomains
 
   - interval: 1m
     input_series:
@@ -91,7 +91,7 @@ tests:
           - exp_labels: { job: bivane, severity: warning }
             exp_annotations:
               summary: "No scraped node reports what the home shards register."
-              runbook: docs/runbooks.md#bivaneclusterreportmissing
+              runbook: docs/operations/runbooks.md#bivaneclusterreportmissing
 
   - interval: 1m
     input_series:
@@ -105,7 +105,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: critical }
             exp_annotations:
               summary: "3 restarted replicas wait for a node that is down."
-              runbook: docs/runbooks.md#bivanerecoveryblocked
+              runbook: docs/operations/runbooks.md#bivanerecoveryblocked
 
   - interval: 1m
     input_series:
@@ -119,7 +119,7 @@ tests:
           - exp_labels: { job: bivane, severity: warning }
             exp_annotations:
               summary: "3 splits lack a replica."
-              runbook: docs/runbooks.md#bivanesplitsunderreplicated
+              runbook: docs/operations/runbooks.md#bivanesplitsunderreplicated
 
   - interval: 1m
     input_series:
@@ -134,7 +134,7 @@ tests:
           - exp_labels: { job: bivane, severity: critical }
             exp_annotations:
               summary: "More than 0.1% of requests time out."
-              runbook: docs/runbooks.md#bivanerequeststimingout
+              runbook: docs/operations/runbooks.md#bivanerequeststimingout
 
   - interval: 1m
     input_series:
@@ -149,7 +149,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "More than 1% of acknowledgements take over 500 ms."
-              runbook: docs/runbooks.md#bivaneacksslow
+              runbook: docs/operations/runbooks.md#bivaneacksslow
 
   - interval: 1m
     input_series:
@@ -164,7 +164,7 @@ tests:
           - exp_labels: { job: bivane, severity: warning }
             exp_annotations:
               summary: "More than 1% of requests are forwarded twice or more."
-              runbook: docs/runbooks.md#bivaneroutesstale
+              runbook: docs/operations/runbooks.md#bivaneroutesstale
 
   - interval: 1m
     input_series:
@@ -178,7 +178,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "The node does not answer scrapes."
-              runbook: docs/runbooks.md#bivanenodedown
+              runbook: docs/operations/runbooks.md#bivanenodedown
 
   - interval: 1m
     input_series:
@@ -194,7 +194,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "The node runs but is not ready."
-              runbook: docs/runbooks.md#bivanenodenotready
+              runbook: docs/operations/runbooks.md#bivanenodenotready
 
   - interval: 1m
     input_series:
@@ -211,11 +211,11 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "The node is short of CPU or memory."
-              runbook: docs/runbooks.md#bivanenodeoverloaded
+              runbook: docs/operations/runbooks.md#bivanenodeoverloaded
           - exp_labels: { job: bivane, instance: b, severity: warning }
             exp_annotations:
               summary: "The node is short of CPU or memory."
-              runbook: docs/runbooks.md#bivanenodeoverloaded
+              runbook: docs/operations/runbooks.md#bivanenodeoverloaded
 
   - interval: 1m
     input_series:
@@ -229,7 +229,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "The node reaches no other failure domain."
-              runbook: docs/runbooks.md#bivanenodeisolated
+              runbook: docs/operations/runbooks.md#bivanenodeisolated
 
   - interval: 1m
     input_series:
@@ -244,7 +244,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "The node keeps suspecting its peers."
-              runbook: docs/runbooks.md#bivanelinksflapping
+              runbook: docs/operations/runbooks.md#bivanelinksflapping
 
   - interval: 1m
     input_series:
@@ -260,7 +260,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "Syncs hang, or 1% of them take over 100 ms."
-              runbook: docs/runbooks.md#bivanediskslow
+              runbook: docs/operations/runbooks.md#bivanediskslow
 
   - interval: 1m
     input_series:
@@ -275,7 +275,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "The node is full, or less than 15% of its disk is free."
-              runbook: docs/runbooks.md#bivanenodenearlyfull
+              runbook: docs/operations/runbooks.md#bivanenodenearlyfull
 
   - interval: 1m
     input_series:
@@ -289,7 +289,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "Moves and repairs wait for this node."
-              runbook: docs/runbooks.md#bivanetransfersqueued
+              runbook: docs/operations/runbooks.md#bivanetransfersqueued
 
   - interval: 1m
     input_series:
@@ -304,7 +304,7 @@ tests:
           - exp_labels: { job: bivane, severity: warning }
             exp_annotations:
               summary: "More than a quarter of the moves undo an earlier one."
-              runbook: docs/runbooks.md#bivanemovesreversing
+              runbook: docs/operations/runbooks.md#bivanemovesreversing
 
   - interval: 1m
     input_series:
@@ -318,7 +318,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "The node's predicted RTTs are more than 60% off."
-              runbook: docs/runbooks.md#bivanecoordinateinaccurate
+              runbook: docs/operations/runbooks.md#bivanecoordinateinaccurate
 
   - interval: 1m
     input_series:
@@ -332,7 +332,7 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "The node's certificate expires within 30 days."
-              runbook: docs/runbooks.md#bivanecertificateexpiring
+              runbook: docs/operations/runbooks.md#bivanecertificateexpiring
 
   - interval: 1m
     input_series:
@@ -347,8 +347,8 @@ tests:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
               summary: "The disk has returned damaged data."
-              runbook: docs/runbooks.md#bivanediskdamaged
+              runbook: docs/operations/runbooks.md#bivanediskdamaged
           - exp_labels: { job: bivane, instance: b, severity: warning }
             exp_annotations:
               summary: "The disk has returned damaged data."
-              runbook: docs/runbooks.md#bivanediskdamaged
+              runbook: docs/operations/runbooks.md#bivanediskdamaged

@@ -3,7 +3,7 @@
 **Found by** a model acting as an independent tester, on real processes.
 
 **Symptom.** A cluster had `replicas = 5`, four remaining failure domains, `transfer_mbit = 8` and ten documents of 8 MB. Two nodes ran on refilled temporary disks.
-After [returning their original disks](../../docs/runbooks.md#return-the-original-disks) one at a time, 6 to 8 documents were unavailable in three runs, until step 3 restored them.
+After [returning their original disks](../../docs/operations/disaster-recovery.md#return-the-original-disks) one at a time, 6 to 8 documents were unavailable in three runs, until step 3 restored them.
 
 **Cause.** Step 2 took a count of under-replicated splits that had not fallen for 30 s as the end of the repair.
 A document with four voters counts as under-replicated before, during and after its refill.

@@ -9,7 +9,7 @@ For over a minute it answered 429 to every read, and `/readyz` failed (LOAD-1). 
 Nothing bounds the number of relays, because `admitReplica` charges a move at most 64 KiB, and each owner obeys only its own budget and `transfer_mbit`.
 [The limit on retained content](relays-retain-snapshots.md) counts only what the stream omits.
 
-**Fix.** A relay with unacknowledged chunks counts with its window, or its document's size if that is smaller. Beyond [a fraction of the budget](../../docs/transfers.md#transfers),
+**Fix.** A relay with unacknowledged chunks counts with its window, or its document's size if that is smaller. Beyond [a fraction of the budget](../../docs/reference/placement-rules.md#transfers),
 the target refuses a new relay, and the owner asks again with an empty chunk, after at most 2 s. One relay is always admitted.
 The sum is separate from the reservations of the class of moves, or two nodes that send to each other could deadlock. An idle relay does not count, so an abandoned move delays no other.
 The original case now peaks at 629 MiB, and none of 62 probes is refused.

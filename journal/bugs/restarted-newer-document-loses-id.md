@@ -5,7 +5,7 @@
 **Symptom.** [Two revivals of a home shard each miss a creation](stale-replica-suspends-intact-document.md) of one ID, and the older document's disks return.
 The newer document loses no disk, but its three nodes are killed and restarted 2 s before the second `bivane revive`, which succeeds.
 In three of five runs, 27, 26 and 22 of 27 IDs then served the older content. The newer replicas were kept, and `bivane status` counted them as unregistered.
-[The backup guide](../../docs/backup.md#revive) says how to choose the newer document afterwards, which was not tried in this case.
+[The backup guide](../../docs/operations/disaster-recovery.md#revive) says how to choose the newer document afterwards, which was not tried in this case.
 
 **Cause.** Both groups are recovering, so both registrations are tentative. `replacesTentative` refuses every tentative update, also one of a higher generation,
 so the first group to confirm its registration kept the ID.

@@ -7,7 +7,7 @@ moves ended (CORE-3, LOAD-5). Meanwhile a `DELETE` got 503, and so did a move to
 
 **Cause.** A group has one move at a time, and only a failed learner or a stalled registration ended one early.
 
-**Fix.** These operations [abandon the move](../../docs/transfers.md#what-interrupts-a-move), and no other move starts before them (`migration/preemption.go`).
+**Fix.** These operations [abandon the move](../../docs/reference/placement-rules.md#what-interrupts-a-move), and no other move starts before them (`migration/preemption.go`).
 A retry of the same move abandons nothing. A limit of three interruptions lets a move finish when every repair is refused, or two operators disagree.
 Giving the move the priority of a repair was rejected, because it would still send three copies to the busiest site.
 

@@ -37,7 +37,7 @@ have drifted to a few sites meet such a pair less often, and then all at once. T
 
 ## Design
 
-[Transfers](../../docs/transfers.md#after-an-outage) has the rules.
+[Transfers](../../docs/reference/placement-rules.md#after-an-outage) has the rules.
 
 - **The last owner starts the return.** The returning node could claim its documents more simply, but it knows none of them if it has lost its disk.
 - **A copy has no replica ID, term or vote.** Adding the old replica again would reopen every rule about old disks. A copy is only the start of an ordinary

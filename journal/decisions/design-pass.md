@@ -75,7 +75,7 @@ in 571 s. A script then ran 54 groups of examples from the README and the docs i
 
 - `PUT /v1/docs/{id}` ignores a body. Refusing one would break clients that send `{}` with every request, so the API page says it.
 - A blocked `write` to the log stops the whole process, because it bypasses the Go scheduler. Peers see a pause, which is
-  safe. [Operations](../../docs/operations.md#disk-failures) says so.
+  safe. [Operations](../../docs/reference/node-resources.md#disk-failures) says so.
 - `nonblocking.Yield` and the event loop's alarm both make Go poll the network. The first serves any goroutine, and the loop needs its alarm anyway.
 - The Go client resends after a `client_seq_gap` for an overtaken append. That looked dead, but its random fault test fails without it.
 - A viewer that receives nothing checks its connection every 10 s, which bounds its delay after a silent failure.

@@ -79,7 +79,7 @@ machine that is about twice as fast as the one in the problem above:
 | a59d49b | 47,479, 51,744, 47,338 | 56, 51, 56 |
 | e2d405a | 130,978, 172,603, 129,792 | 21, 16, 21 |
 
-[Performance](../../docs/performance-load.md#saturation) has JetStream's figures from the same rounds. The owner of the
+[Performance](../../docs/performance.md#saturation) has JetStream's figures from the same rounds. The owner of the
 busiest document saturates first: in a profile the other two nodes were idle for a fifth of the time.
 
 ## Local pages, removed and restored

@@ -1,7 +1,7 @@
 # The independent check
 
 The simulator, the bench's checker and the client libraries share assumptions with the fabric. So the promises
-were checked again from outside, with [`test/audit`](../../docs/audit.md): a recorder and checker written from the
+were checked again from outside, with [`test/audit`](../../docs/reference/test-tools.md#audit): a recorder and checker written from the
 documentation alone, by a model that wrote none of the product and fixed none of it.
 
 The sections up to [Wrong guesses](#wrong-guesses) are about the first release. The later ones are about
@@ -56,7 +56,7 @@ evidence for each fix is its regression test.
 | A restore may be interrupted, serves no partial document, and keeps the client windows | 13,372 reads, 21,116 edits sent again | held |
 | After the loss of a majority under load, `revive` keeps the seq that it reports, loses at most the last second, and restores service | 705 documents in 4 runs | held |
 
-P5 as first written has no limit on the number of documents. [Guarantees](../../docs/guarantees.md) now states one: of tens of
+P5 as first written has no limit on the number of documents. [Guarantees](../../docs/guide/guarantees.md) now states one: of tens of
 thousands that are written at once on one node, the last wait longer. The audit does not reach that scale.
 
 ### On separate machines
@@ -311,7 +311,7 @@ The 24 passed again on `e9f6b65`, with the three sequences of late requests, and
 | | finding | state |
 |---|---|---|
 | 27 | An old disk after the upgrade | Fixed. Its three sequences pass. |
-| 28 | A paused node applies an abandoned edit of 600 kB | Fixed. An attempt that has already started is excluded only by [the client's rules](../../docs/http-api.md#requests-without-an-answer). |
+| 28 | A paused node applies an abandoned edit of 600 kB | Fixed. An attempt that has already started is excluded only by [the client's rules](../../docs/reference/http.md#requests-without-an-answer). |
 | 29 | No answer in 8 s | Fixed. A resubmission keeps its deadline, and no run violated `no_hang`. |
 | 30 | Two flipped bits in the catalog | Unchanged. 26 of 108 documents waited for a revival. |
 | 32 | Slow recovery beside an empty disk | Improved to 4.4 and 5.1 s, which meets P5. The first release took 3.2 s in the first round, and was not timed again. |

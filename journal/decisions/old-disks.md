@@ -19,7 +19,7 @@ The same rule cost availability. A planned restart during another site's outage 
 | Witnesses that track each node's disk position | Obsolete owners, a revived document, and groups that are blocked by a destroyed witness |
 | Register a move only after its joint configuration, or exempt the replacement of one voter | An obsolete owner in 6 and in 8 steps |
 | Always read the home shard | Safe, but a region that is cut off cannot recover a single crashed voter |
-| Register first, and read the home shard unless all other voters are intact (chosen) | Holds in every search of `model/recovery`. [The manual](../../docs/recovery.md) has the rules |
+| Register first, and read the home shard unless all other voters are intact (chosen) | Holds in every search of `model/recovery`. [The manual](../../docs/internals/consensus.md#restarts) has the rules |
 
 Each rule has a scripted test and a planted bug in `mutation/bugs.toml`. Every one of those bugs was planted and made a test fail.
 

@@ -5,7 +5,7 @@ These are earlier measurements, each with its commit. All but the last two secti
 Unless a section says otherwise, a figure is from one run of `bivane-bench run scenarios/NAME.toml` with real syncs and
 TLS. Hosts are 8-core AMD EPYC virtual machines, whose speed differs by up to a third. `--sites-file` is a map of 300 of
 Cloudflare's points of presence and 3 core sites; "measured RTTs" is WonderNetwork's ping matrix of 213 cities.
-[Bench reports](../../docs/bench-reports.md) defines the figures.
+[Bench reports](../../docs/reference/bench-reports.md) defines the figures.
 
 ## Peak
 
@@ -254,7 +254,7 @@ In simulated time, with `bivane-bench replay`, at commits from `c7abadc` on:
 | `follow-the-sun --seed 72`, a week | Handoffs; moves; longest follow | 315; 315; 385 (seed 82, `e88ff56`) | 315; 315; 506 |
 
 The edits above the bound moved to a site such as Cape Town or Dubai, whose own replica sites are about as far as the old owner,
-or much farther from the old owner than it is ([Placement](../../docs/placement.md#edits-during-a-move)).
+or much farther from the old owner than it is ([Placement](../../docs/reference/placement-rules.md#edits-during-a-move)).
 
 ## Saturation against NATS JetStream
 

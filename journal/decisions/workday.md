@@ -1,7 +1,7 @@
 # An eleventh of the workday
 
 `workday --scale 0.091 --edge-sites 27` ran once at 3ce8265 on 8 hosts. The four placements at 1% of the peak ran at the same commit.
-[Performance](../../docs/performance-load.md#workday) has the figures. Loading took 6 minutes and verifying 5.5, so a full-size run needs about
+[Performance](../../docs/performance.md#workday) has the figures. Loading took 6 minutes and verifying 5.5, so a full-size run needs about
 200 core-hours. An edit took 1,647 µs of node CPU, and no node used more than 394 MB.
 
 ## Leads for the full size

@@ -77,8 +77,8 @@ func TestAdminPort(t *testing.T) {
 			require.NoError(t, err)
 			return string(data)
 		}
-		rules, runbooks := readFile("deploy/prometheus/alerts.yml"), readFile("docs/runbooks.md")
-		for _, name := range regexp.MustCompile(`bivane_\w+`).FindAllString(rules+runbooks+readFile("docs/monitoring.md"), -1) {
+		rules, runbooks := readFile("deploy/prometheus/alerts.yml"), readFile("docs/operations/runbooks.md")
+		for _, name := range regexp.MustCompile(`bivane_\w+`).FindAllString(rules+runbooks+readFile("docs/reference/status.md"), -1) {
 			require.Regexp(t, `(?m)^(# TYPE )?`+name+`\b`, string(metrics))
 		}
 		for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1) {

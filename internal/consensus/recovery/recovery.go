@@ -4,7 +4,7 @@
 // again (I8), and only in a configuration that has not been superseded (I9). After a peer restarts or
 // returns, it finds replicas that were lost, left behind or removed, closed ones included.
 //
-// Comments cite the rules by their numbers in docs/recovery.md. model/recovery checks those rules.
+// Comments cite the rules by their numbers in docs/internals/consensus.md. model/recovery checks those rules.
 package recovery
 
 import (

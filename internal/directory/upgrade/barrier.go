@@ -1,4 +1,4 @@
-// Package upgrade delays recovery in a cluster that comes from disk format 2 (rule 11 of docs/recovery.md).
+// Package upgrade delays recovery in a cluster that comes from disk format 2 (rule 11 of docs/internals/consensus.md).
 //
 // That format's release changed voters without registering them, so only a group's newest members may know of
 // its newest configuration. Any node may be such a member, so surveys wait until every node has published

@@ -9,7 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// These tests cover rules 6 and 7 of docs/recovery.md.
+// These tests cover rules 6 and 7 of docs/internals/consensus.md.
 
 // haltSite leaves the node of site running after its last write.
 func (s *script) haltSite(site string) {

@@ -11,7 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// These tests cover rules 2, 3, 4 and 10 of docs/recovery.md for a document.
+// These tests cover rules 2, 3, 4 and 10 of docs/internals/consensus.md for a document.
 
 // regionSites are all sites without a replica of the home shard.
 const regionSites = "ABCDEFGXYZ"

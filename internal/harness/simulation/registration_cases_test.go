@@ -13,7 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// These tests cover rule 1 of docs/recovery.md, and what must not wait for it.
+// These tests cover rule 1 of docs/internals/consensus.md, and what must not wait for it.
 
 // startUnregisteredMove returns when the learners of a move to voters have had ample time to get the state.
 func (s *script) startUnregisteredMove(voters string) (heal func()) {

@@ -12,7 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// These tests cover the rules of docs/recovery.md for a home shard, and the reads of rule 4.
+// These tests cover the rules of docs/internals/consensus.md for a home shard, and the reads of rule 4.
 
 var scriptShardKey = location.HomeShardKey(location.DocumentKey(scriptDocumentID))
 

@@ -14,7 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/storage/memory"
 )
 
-// These tests cover rule 11 of docs/recovery.md.
+// These tests cover rule 11 of docs/internals/consensus.md.
 
 // copyAsFormat2 returns the node's disk without the cluster state's entries, which format 2 lacks.
 func copyAsFormat2(node *world.Node) world.Image {

@@ -108,7 +108,7 @@ func TestTokensNeedEncryptionOffLoopback(t *testing.T) {
 }
 
 func TestEveryKeyIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/configuration.md")
+	page, err := os.ReadFile("../../../docs/reference/configuration.md")
 	require.NoError(t, err)
 	new(Config).bindKeys().VisitAll(func(key *pflag.Flag) {
 		require.True(t, strings.Contains(string(page), "`"+formatKey(key.Name)+"`"), key.Name)

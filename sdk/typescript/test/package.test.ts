@@ -1,4 +1,4 @@
-/** Runs the examples of docs/integration.md on the packed library, outside the checkout. */
+/** Runs the examples of docs/guide on the packed library, outside the checkout. */
 import { mkdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { beforeAll, expect, onTestFinished, test } from "vitest";
@@ -30,9 +30,20 @@ beforeAll(async () => {
   );
   await writeFile(join(projectDirectory, "package.json"), '{ "type": "module" }');
 
-  const guide = await readFile(join(repositoryDirectory, "docs/integration.md"), "utf8");
-  // The first block packs the library and starts the cluster.
-  for (const [, language, code = ""] of [...guide.matchAll(/^```(\w+)\n(.*?)^```/gms)].slice(1)) {
+  const readBlocks = async (page) => {
+    const text = await readFile(join(repositoryDirectory, `docs/guide/${page}.md`), "utf8");
+    return [...text.matchAll(/^```(\w+)\n(.*?)^```/gms)];
+  };
+  const blocks = [
+    // The first block packs the library and starts the cluster.
+    ...(await readBlocks("getting-started")).slice(1),
+    ...(await readBlocks("authentication")),
+    ...(await Promise.all(["yjs", "typescript", "backends", "migration"].map(readBlocks)))
+      .flat()
+      // A complete example starts with its file name.
+      .filter(([, , code]) => code.startsWith("// ")),
+  ];
+  for (const [, language, code = ""] of blocks) {
     if (language === "sh") {
       await runShell(code);
     } else {
@@ -60,6 +71,8 @@ test.each(["nodenext", "preserve"])(
 
 test("the Node examples run and exit", async () => {
   expect(await runShell("tsx session.mts")).toMatch(/seq 2 is stored at \w+, \w+/);
+  expect(await runShell("tsx backend.mts")).toBe("200 Approved. \n");
+  expect(await runShell("tsx backend.mts")).toBe("200 Approved. Approved. \n");
   expect(await runShell("tsx snapshot.mts")).toBe("replaced the edits up to seq 2\n");
   expect(await runShell("tsx session.mts")).toContain("snapshot add card\nmove card\n");
   expect(await runShell("esbuild counter.mts --outfile=counter.js && node counter.js")).toBe(

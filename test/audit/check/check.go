@@ -1,5 +1,5 @@
-// Package check compares a record with the promises in docs/guarantees.md, docs/http-api.md,
-// docs/wire-protocol.md, docs/backup.md and docs/yjs.md.
+// Package check compares a record with the promises in docs/guide/guarantees.md, docs/reference/http.md,
+// docs/reference/protocol.md, docs/operations/backup.md and docs/reference/yjs.md.
 package check
 
 import (

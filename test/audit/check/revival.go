@@ -6,7 +6,7 @@ import (
 	"github.com/bivane/fabric/test/audit/history"
 )
 
-// maxRevivalLoss bounds "the last moments before the failure" of docs/backup.md.
+// maxRevivalLoss bounds "the last moments before the failure" of docs/operations/backup.md.
 const maxRevivalLoss = time.Second
 
 // applyRevival gives an unknown outcome to each response that a revival may have undone: those from

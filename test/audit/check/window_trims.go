@@ -26,7 +26,7 @@ type windowState struct {
 	hasOmittedKnownSeq bool
 }
 
-// listWindowTrims replays the log, and returns the trims that docs/requests.md allows for each client_id.
+// listWindowTrims replays the log, and returns the trims that docs/reference/requests.md allows for each client_id.
 func (d *document) listWindowTrims() map[string][]windowTrim {
 	trims, windows := map[string][]windowTrim{}, map[string]windowState{}
 	var growthSeqs []uint64

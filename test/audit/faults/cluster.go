@@ -1,4 +1,4 @@
-// Package faults runs `bivane dev` and injects the faults of docs/guarantees.md into it, through
+// Package faults runs `bivane dev` and injects the faults of docs/guide/guarantees.md into it, through
 // cluster.json, signals, the data directories and the faults file.
 package faults
 

@@ -16,7 +16,7 @@ import (
 
 var adminClient = &http.Client{Timeout: 10 * time.Second}
 
-// condition is one entry of the faults file in docs/emulation.md.
+// condition is one entry of the faults file in docs/reference/emulation.md.
 type condition struct {
 	Nodes       []string      `json:"nodes"`
 	PeerSites   []string      `json:"peer_sites,omitzero"`

@@ -8,7 +8,7 @@ import (
 	"github.com/bivane/fabric/test/audit/history"
 )
 
-// Two waves exceed the counts of clients and edits in docs/requests.md, after which a document keeps less of a past client.
+// Two waves exceed the counts of clients and edits in docs/reference/requests.md, after which a document keeps less of a past client.
 const (
 	oneTimeClientsPerWave = 8_400
 	// A step of the trimming counts none of the edits that are in flight, which may be one window for each concurrent client.

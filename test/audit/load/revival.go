@@ -13,7 +13,7 @@ import (
 // response of a destroyed node has arrived by then.
 const revivalStepDuration = 3 * time.Second
 
-// MajorityLoss is a failure beyond the fault model, with the remedy of docs/backup.md.
+// MajorityLoss is a failure beyond the fault model, with the remedy of docs/operations/backup.md.
 type MajorityLoss interface {
 	DestroySites(sites []string) error
 	// ReviveDocuments returns the last seq that each revived document kept.

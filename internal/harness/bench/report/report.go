@@ -56,7 +56,7 @@ func newDistribution(h *histogram.Histogram) Distribution {
 	}
 }
 
-// Report is the content of report.json. docs/bench-reports.md defines each key.
+// Report is the content of report.json. docs/reference/bench-reports.md defines each key.
 type Report struct {
 	Name            string    `json:"name"`
 	Passed          bool      `json:"passed"`

@@ -19,7 +19,7 @@ import (
 type Losses map[string]host.Reader
 
 // IsWithinFaultBound reports whether the promises hold for the damage so far, together with planned.
-// The section "Fault model" of docs/guarantees.md defines the bound.
+// The section "Fault model" of docs/guide/guarantees.md defines the bound.
 func (m *Monitor) IsWithinFaultBound(planned Losses) bool {
 	m.NoteRepairs()
 	for _, group := range m.groups {
