@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -17,43 +17,58 @@ func TestEachLoadSlowsASiteWithoutACollapse(t *testing.T) {
 	for _, name := range ListLoads() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := OverloadConfig{Load: name, Duration: 10 * time.Second, CPUSlowdown: 20}.RunSeed(1, nil)
-			t.Log(result.Load)
-			require.Positive(t, result.Load.Goodput)
+			config := OverloadConfig{Load: name, Duration: 10 * time.Second, CPUSlowdown: 20}
 			if name == "storm" {
-				allowBrokenBounds(t, result, "high latency afterwards")
+				expectBrokenBounds(t, config, 1, "high latency afterwards")
 			} else {
-				require.Nil(t, result.Violation)
+				require.Empty(t, listBrokenBounds(t, config, 1))
 			}
 		})
 	}
 }
 
-// allowBrokenBounds fails for any violation but the known ones. Whether those occur varies with each change of the protocol.
-func allowBrokenBounds(t *testing.T, result Result, known ...string) {
+// listBrokenBounds runs seed, which may violate no invariant but I10.
+func listBrokenBounds(t *testing.T, config OverloadConfig, seed uint64) []string {
 	t.Helper()
-	var symptom error
-	if violation := result.Violation; violation != nil {
-		require.Equal(t, "I10 overload", violation.Kind, violation)
-		_, bounds, _ := strings.Cut(violation.Detail, ": ")
-		require.Subset(t, known, strings.Split(bounds, ", "))
-		symptom = errors.New(violation.Detail)
+	result := config.RunSeed(seed, nil)
+	t.Log(result.Load)
+	require.Positive(t, result.Load.Goodput)
+	if result.Violation == nil {
+		return nil
 	}
-	knownbug.AllowFailure(t, symptom)
+	require.Equal(t, "I10 overload", result.Violation.Kind, result.Violation)
+	_, bounds, _ := strings.Cut(result.Violation.Detail, ": ")
+	return strings.Split(bounds, ", ")
+}
+
+// expectBrokenBounds requires that firstSeed breaks no bounds but knownBounds, and expects it or a later seed to break one.
+// About half of all seeds do, and each change of the protocol's timing selects another half.
+func expectBrokenBounds(t *testing.T, config OverloadConfig, firstSeed uint64, knownBounds ...string) {
+	t.Helper()
+	const maxSeedCount = 16
+	var symptom error
+	for seed := firstSeed; seed < firstSeed+maxSeedCount && symptom == nil; seed++ {
+		bounds := listBrokenBounds(t, config, seed)
+		if seed == firstSeed {
+			require.Subset(t, knownBounds, bounds)
+		}
+		if len(bounds) > 0 {
+			symptom = fmt.Errorf("seed %d: %s", seed, strings.Join(bounds, ", "))
+		}
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
 
 func TestDownloadsFromAVerySlowNodeCauseNoFailover(t *testing.T) {
 	t.Parallel()
-	result := OverloadConfig{Load: "downloads", Duration: 10 * time.Second, CPUSlowdown: 40}.RunSeed(15, nil)
-	t.Log(result.Load)
-	allowBrokenBounds(t, result, "false failover", "late answer", "low goodput", "slow drain")
+	config := OverloadConfig{Load: "downloads", Duration: 10 * time.Second, CPUSlowdown: 40}
+	expectBrokenBounds(t, config, 15, "false failover", "late answer", "low goodput", "slow drain")
 }
 
 func TestCreationsKeepTheirGoodputAtAVerySlowNode(t *testing.T) {
 	t.Parallel()
-	result := OverloadConfig{Load: "creations", Duration: 10 * time.Second, CPUSlowdown: 40}.RunSeed(12, nil)
-	t.Log(result.Load)
-	allowBrokenBounds(t, result, "low goodput")
+	config := OverloadConfig{Load: "creations", Duration: 10 * time.Second, CPUSlowdown: 40}
+	expectBrokenBounds(t, config, 12, "low goodput")
 }
 
 func TestOverloadSeedGivesExactlyOneRun(t *testing.T) {

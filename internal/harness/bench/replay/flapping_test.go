@@ -39,5 +39,5 @@ func TestFlappingLinksAddFewMoves(t *testing.T) {
 	if 4*moveCounts[1] > 5*moveCounts[0] {
 		symptom = fmt.Errorf("flapping links raised the moves from %d to %d", moveCounts[0], moveCounts[1])
 	}
-	knownbug.AllowFailure(t, symptom)
+	knownbug.ExpectFailure(t, symptom)
 }
