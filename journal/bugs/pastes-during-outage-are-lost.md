@@ -1,4 +1,4 @@
-# Pastes by y-websocket during an outage are lost (open)
+# Pastes by y-websocket during an outage are lost
 
 **Found by** a model acting as an independent tester, in one run of each case and without a control.
 
@@ -14,3 +14,8 @@
 **Fix.** None was tried.
 
 **Test.** It has none.
+
+## Outcome
+
+Fixed. The reader of a connection waited for the document to load before it parsed an update above 64 KiB, and the close discarded the messages behind that one. The reader now never
+waits. It holds such an update, and subtracts the stored content when the update is released. `TestSeveralPastesAreStoredAfterAnOutageThatOutlastsTheirClient` fails without the fix.

@@ -3,7 +3,6 @@ package yjsocket
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"hash/maphash"
 	"net/http"
@@ -48,10 +47,6 @@ type connection struct {
 	hasTokenInURL bool
 	// isSingleProvider is set if the application has declared that its Y.Doc gets remote content only from this node.
 	isSingleProvider bool
-	// isInputDelayed is set when the reader starts to wait for the load, and stays set if cancelLoadWait ends that wait.
-	isInputDelayed atomic.Bool
-	loadWait       context.Context
-	cancelLoadWait context.CancelFunc
 
 	// The remaining fields are zero if the handshake was refused.
 	room *room
@@ -71,11 +66,9 @@ type connection struct {
 }
 
 func (h *Handler) newConnection(roomName string) *connection {
-	c := &connection{handler: h, openedAt: time.Now(), identity: clientIdentity{
+	return &connection{handler: h, openedAt: time.Now(), identity: clientIdentity{
 		requestHash: maphash.String(h.refusals.seed, roomName), isKnown: make(chan struct{}),
 	}}
-	c.loadWait, c.cancelLoadWait = context.WithCancel(context.Background())
-	return c
 }
 
 // ServeSocket serves the WebSocket handshake for a percent-encoded document ID.
@@ -250,18 +243,9 @@ func (c *connection) handleUpdate(messageType yjs.MessageType, payload []byte) *
 	return nil
 }
 
-// subtractStored returns the part of an update that is not stored yet.
+// subtractStored returns the part of an update that the room lacks. It never waits for the room to load, because a close
+// would discard the messages behind this one.
 func (c *connection) subtractStored(payload []byte) (*yjs.Update, error) {
-	if len(payload) > largeInputBytes {
-		// A local cache that loads before the room does would otherwise store the whole document again.
-		c.isInputDelayed.Store(true)
-		select {
-		case <-c.member.becameCurrent:
-			c.isInputDelayed.Store(false)
-		case <-c.loadWait.Done():
-		case <-c.socket.InputContext().Done():
-		}
-	}
 	defer c.handler.admitInput(len(payload))()
 	update, err := yjs.ParseClientUpdate(payload)
 	if err != nil {

@@ -43,3 +43,24 @@ func (f *fixture) requirePasteAndKeystroke() {
 		require.Positive(f.t, strings.Count(stored, text), "the %s is not stored", text)
 	}
 }
+
+func TestSeveralPastesAreStoredAfterAnOutageThatOutlastsTheirClient(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(storedEdit)
+	outage := &outageService{Service: f.service, ended: make(chan struct{})}
+	f = f.startGateway(gateway.Config{Service: outage})
+	author := f.dialClient()
+	author.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+	expected := [][]byte{storedEdit}
+	for index := range 3 {
+		expected = append(expected, encodeInsertion(10+index, 0, strings.Repeat("paste", 30_000)))
+		author.sendMessage(yjs.MessageUpdate, expected[index+1])
+	}
+	// The node answers this only when it has read the pastes, which must not wait for the document.
+	go func() { _, _, _ = author.socket.Read(author.ctx) }()
+	require.NoError(t, author.socket.Ping(author.ctx))
+	require.NoError(t, author.socket.CloseNow())
+	close(outage.ended)
+	f.waitForRelease()
+	require.Equal(t, compactUpdates(expected), f.mergeStored())
+}

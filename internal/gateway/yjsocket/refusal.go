@@ -98,16 +98,12 @@ func (c *connection) closeWithError(failure *protocol.Error) {
 }
 
 // closeAfterInput is closeWithError for a failure of the room or the session. After a retryable one, a writer's
-// messages are still read for delay, or for firstInputTimeout if they have waited for the load.
+// messages are still read for delay.
 func (c *connection) closeAfterInput(failure *protocol.Error, delay time.Duration) {
-	if c.isInputDelayed.Load() {
-		delay = firstInputTimeout
-	}
 	if delay <= 0 || c.appender == nil || !failure.Retryable {
 		c.closeWithError(failure)
 		return
 	}
-	c.cancelLoadWait()
 	time.AfterFunc(delay, func() { c.closeWithError(failure) })
 }
 

@@ -79,7 +79,7 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	c := s.connection
-	if s.isOrdered && len(s.held) == 0 {
+	if s.isOrdered && len(s.held) == 0 && !s.needsLoad(update.Encode()) {
 		if extension, hasDependencies := s.room.extendVector(s.accepted, update); hasDependencies {
 			s.acceptUpdate(update, extension)
 			return nil
@@ -95,12 +95,17 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 	if sizeBytes > maxSmallHeldBytes && s.mustYieldEditMinimum(data) {
 		return capacity.ErrNoMemory
 	}
-	// An error would discard the messages that have waited for the load, so those need no headroom.
-	if c.isInputDelayed.Load() && computeHeldBytes(data) <= c.handler.config.Gate.GetFreeBytes(admission.Edit) {
+	// An error would discard the messages behind this one, so the updates that precede the load need no headroom.
+	if !s.room.isLoaded.Load() && computeHeldBytes(data) <= c.handler.config.Gate.GetFreeBytes(admission.Edit) {
 		s.memory.Resize(sizeBytes)
 		return nil
 	}
 	return s.memory.TryResize(sizeBytes)
+}
+
+// needsLoad reports whether data may be a local cache of the whole document, of which only the new part is stored.
+func (s *sequencer) needsLoad(data []byte) bool {
+	return len(data) > largeInputBytes && s.room.getLoadSignal() != nil
 }
 
 func (s *sequencer) holdUpdates(updates ...[]byte) {
@@ -167,7 +172,7 @@ func computeHeldBytes(updates ...[]byte) int {
 // acceptHeldIfComplete stops waiting for a sync step 2 if that could not add an element. It reports whether
 // no update is held any more.
 func (s *sequencer) acceptHeldIfComplete() bool {
-	if s.room.failure.Load() != nil {
+	if s.room.failure.Load() != nil || slices.ContainsFunc(s.held, s.needsLoad) {
 		return false
 	}
 	if s.dropStoredHeld(); len(s.held) == 0 {
@@ -245,7 +250,7 @@ func (s *sequencer) dropStoredHeld() {
 func (s *sequencer) mergeHeld(others ...[]byte) *yjs.Update {
 	updates := append(others, s.held...)
 	defer s.connection.handler.admitInput(sumLengths(updates))()
-	return yjs.ParseValidUpdate(yjs.MergeValidUpdates(updates))
+	return s.room.subtractStored(yjs.ParseValidUpdate(yjs.MergeValidUpdates(updates)))
 }
 
 // acceptUpdate requires that update includes the held ones.
