@@ -21,7 +21,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/origin"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
-	"github.com/bivane/fabric/internal/gateway/yjsocket"
+	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -60,11 +60,11 @@ type Config struct {
 	Verifier       *auth.Verifier
 	AllowedOrigins []string
 	Limits         socket.Limits
-	YjsLimits      yjsocket.Limits
+	YjsLimits      room.Limits
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
-	// CreateSpillFile is that of yjsocket.Config.
-	CreateSpillFile func() (yjsocket.SpillFile, error)
+	// CreateSpillFile is that of room.Config.
+	CreateSpillFile func() (room.SpillFile, error)
 }
 
 // Gateway is the http.Handler of the client port.
@@ -74,7 +74,7 @@ type Gateway struct {
 	config       Config
 	hub          *socket.Hub
 	documents    *httpapi.Handler
-	yjs          *yjsocket.Handler
+	yjs          *room.Handler
 	native       *native.Handler
 	shuttingDown atomic.Bool
 }
@@ -91,7 +91,7 @@ func New(config Config) (*Gateway, error) {
 	policy.DelayRefusal = g.delayOriginRefusal
 	g.Handler = policy.Wrap(http.HandlerFunc(g.routeRequest))
 	countError := registerMetrics(config.Registerer, g.hub)
-	g.yjs = yjsocket.New(yjsocket.Config{
+	g.yjs = room.New(room.Config{
 		Service: config.Service, Verifier: config.Verifier, Gate: config.Gate, Hub: g.hub, CheckHealth: g.checkHealth,
 		CountError: countError, Logger: config.Logger, Registerer: config.Registerer, Limits: config.YjsLimits,
 		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections), CreateSpillFile: config.CreateSpillFile,
@@ -119,7 +119,7 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 }
 
 // GetYjsHandler returns the handler of y-websocket clients, whose unstored updates outlive the process.
-func (g *Gateway) GetYjsHandler() *yjsocket.Handler { return g.yjs }
+func (g *Gateway) GetYjsHandler() *room.Handler { return g.yjs }
 
 // routeRequest does not use http.ServeMux, which would clean the "." and ".." segments of a
 // document ID and redirect to another document.

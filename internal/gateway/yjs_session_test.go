@@ -12,7 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
-	"github.com/bivane/fabric/internal/gateway/yjsocket"
+	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/auth/authtest"
 )
@@ -52,7 +52,7 @@ func TestOnlyAYjsEditorMakesADocumentKeepDeletedContent(t *testing.T) {
 
 func TestPresenceOfASilentYjsSessionExpiresAfterARequestToRenewIt(t *testing.T) {
 	t.Parallel()
-	f := startGateway(t, gateway.Config{YjsLimits: yjsocket.Limits{AwarenessTimeout: 3 * time.Second}})
+	f := startGateway(t, gateway.Config{YjsLimits: room.Limits{AwarenessTimeout: 3 * time.Second}})
 	silent, observer := f.dialSocket(), f.dialSocket()
 	observer.sendMessages(openEditor)
 	readUntil(observer, (*protocol.ServerMessage).GetOpened)

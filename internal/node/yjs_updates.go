@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bivane/fabric/internal/gateway/yjsocket"
+	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/storage"
 )
 
 const (
-	// yjsUpdatesFileName in data_dir holds the output of yjsocket.WriteRecords.
+	// yjsUpdatesFileName in data_dir holds the output of room.WriteRecords.
 	yjsUpdatesFileName = "YJS_UPDATES"
 	// yjsReserveFileName in data_dir holds yjsReserveBytes of disk space, for a process that ends on a full disk.
 	yjsReserveFileName = "YJS_RESERVE"
@@ -38,7 +38,7 @@ func (n *node) getYjsReserve() storage.Reserve {
 }
 
 // createSpillFile returns a file in data_dir that has no name, so it ends with the process.
-func (n *node) createSpillFile() (yjsocket.SpillFile, error) {
+func (n *node) createSpillFile() (room.SpillFile, error) {
 	usage, err := n.platform.FS.GetDiskUsage(n.config.DataDirectory)
 	if err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (n *node) createSpillFile() (yjsocket.SpillFile, error) {
 // resumeYjsUpdates retries the y-websocket updates that the last stop has saved. Each stays in their file until that has ended.
 func (n *node) resumeYjsUpdates() error {
 	saved, closeFile, err := n.openYjsUpdates()
-	if errors.Is(err, yjsocket.ErrDamagedFile) {
+	if errors.Is(err, room.ErrDamagedFile) {
 		n.logger.Warn("the saved y-websocket updates are unreadable, and are discarded", "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		closeFile()
@@ -105,7 +105,7 @@ func (n *node) saveYjsUpdates(canUseReserve bool) (recordCount int) {
 		err = storage.RemoveFile(n.platform.FS, n.getYjsUpdatesPath())
 	} else {
 		n.logger.Warn("some y-websocket updates are not stored yet; they are saved for the next start", "connection_count", len(unstored))
-		writeRecords := func(file io.Writer) error { return yjsocket.WriteRecords(file, unstored) }
+		writeRecords := func(file io.Writer) error { return room.WriteRecords(file, unstored) }
 		err = storage.WriteFile(n.platform.FS, n.getYjsUpdatesPath(), writeRecords)
 		if canUseReserve && errors.Is(err, storage.ErrDiskFull) {
 			err = n.writeYjsReserve(unstored)
@@ -118,12 +118,12 @@ func (n *node) saveYjsUpdates(canUseReserve bool) (recordCount int) {
 }
 
 // writeYjsReserve omits the records that have had their retries, if not all fit.
-func (n *node) writeYjsReserve(records []yjsocket.Record) error {
-	err := n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), func(file io.Writer) error { return yjsocket.WriteRecords(file, records) })
+func (n *node) writeYjsReserve(records []room.Record) error {
+	err := n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), func(file io.Writer) error { return room.WriteRecords(file, records) })
 	if !errors.Is(err, storage.ErrDiskFull) {
 		return err
 	}
-	interrupted := slices.DeleteFunc(slices.Clone(records), yjsocket.IsRetained)
+	interrupted := slices.DeleteFunc(slices.Clone(records), room.IsRetained)
 	if len(interrupted) == 0 || len(interrupted) == len(records) {
 		return err
 	}
@@ -132,14 +132,14 @@ func (n *node) writeYjsReserve(records []yjsocket.Record) error {
 }
 
 // openYjsUpdates returns no records unless the checksum of the whole file is correct. They are valid until closeFile.
-func (n *node) openYjsUpdates() (records []yjsocket.FileRecord, closeFile func(), err error) {
+func (n *node) openYjsUpdates() (records []room.FileRecord, closeFile func(), err error) {
 	file, err := n.platform.FS.Open(n.getYjsUpdatesPath())
 	if err != nil {
 		return nil, func() {}, err
 	}
 	info, err := file.Stat()
 	if err == nil {
-		records, err = yjsocket.ReadRecords(file, info.Size())
+		records, err = room.ReadRecords(file, info.Size())
 	}
 	return records, sync.OnceFunc(func() { _ = file.Close() }), err
 }

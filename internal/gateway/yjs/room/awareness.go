@@ -1,0 +1,234 @@
+package room
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strconv"
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+const (
+	// maxSessionEntries bounds the Yjs clients in one presence. A browser tab announces its own
+	// state and relays those of the other tabs.
+	maxSessionEntries = 32
+	// maxMessageEntries bounds a client's message, which may echo every state of the document.
+	maxMessageEntries = 1 << 16
+	// renewalDelay lets clients that reconnect together share one renewal of the others' states.
+	renewalDelay = time.Second
+)
+
+var errAwarenessTooLarge = protocol.NewError(protocol.CodePresenceTooLarge,
+	"the awareness state exceeds the limit of %d bytes, so it is not shared", service.MaxPresenceBytes)
+
+// announcement is a state that a connection publishes.
+type announcement struct {
+	yjs.AwarenessEntry
+	lease lease
+}
+
+// handleAwareness publishes the client's own states as the presence of its session. They reach all
+// clients, those of this gateway too, through the rooms' subscriptions.
+func (c *connection) handleAwareness(payload []byte) {
+	defer c.handler.admitInput(len(payload))()
+	if c.isRefused.Load() {
+		if entries, _ := yjs.ParseAwareness(payload, maxMessageEntries); len(entries) > 0 {
+			c.identity.setYjsClient(entries[0].Client)
+		}
+		return
+	}
+	c.room.mutex.Lock()
+	defer c.room.mutex.Unlock()
+	entries, err := yjs.FilterAwareness(payload, maxMessageEntries, func(entry yjs.AwarenessEntry) bool {
+		if c.identity.setYjsClient(entry.Client) && c.appender != nil && c.subject == "" {
+			c.session.SetClientName(strconv.FormatUint(entry.Client, 10))
+		}
+		return !c.isEcho(entry)
+	})
+	if err != nil {
+		c.sendWarning(newViolation(err))
+	}
+	c.room.announceEntries(c, entries)
+}
+
+// isEcho reports whether entry is another connection's state that the room has. A client sends back every
+// entry that it receives, so validating those would cost as much as members times changes.
+func (c *connection) isEcho(entry yjs.AwarenessEntry) bool {
+	state, found := c.room.awareness.states[entry.Client]
+	return found && entry.Clock <= state.Clock && c.member.announcements[entry.Client] == nil
+}
+
+func (r *room) announceEntries(c *connection, entries []yjs.AwarenessEntry) {
+	hasChanged := false
+	for _, entry := range entries {
+		if r.admitEntry(c, entry) {
+			r.replaceAnnouncement(c, entry)
+			hasChanged = true
+		}
+	}
+	if hasChanged {
+		c.session.SetPresence(c.member.encodePresence())
+	}
+}
+
+// admitEntry reports whether entry changes what the connection announces.
+func (r *room) admitEntry(c *connection, entry yjs.AwarenessEntry) bool {
+	if own, found := c.member.announcements[entry.Client]; found || entry.State == nil {
+		return found && (entry.Clock > own.Clock || entry.Clock == own.Clock && entry.State == nil)
+	}
+	if r.awareness.hasOtherOwner(entry.Client, c.subject) {
+		return false
+	}
+	if state, found := r.awareness.states[entry.Client]; found {
+		return entry.Clock > state.Clock
+	}
+	// Peers that saw a client leave ignore its state until its clock rises, and it reconnects with the
+	// same clock. A first announcement without a tombstone may be a reconnect too, because a room can be
+	// younger than the clients of other gateways.
+	removed, found := r.awareness.tombstones[entry.Client]
+	isStale := found && entry.Clock <= removed.clock
+	if isStale || !found && len(c.member.announcements) == 0 {
+		c.sendOwnRemoval(entry.Client, max(entry.Clock, removed.clock))
+	}
+	return !isStale
+}
+
+func (r *room) replaceAnnouncement(c *connection, entry yjs.AwarenessEntry) {
+	m := &c.member
+	announced := m.announcements[entry.Client]
+	if entry.State == nil || announced == nil && len(m.announcements) >= maxSessionEntries {
+		m.withdrawAnnouncement(entry.Client)
+		return
+	}
+	if announced == nil {
+		announced = r.newAnnouncement(c, entry.Client)
+		m.announcements[entry.Client] = announced
+	}
+	entry.State = bytes.Clone(entry.State)
+	announced.AwarenessEntry = entry
+	announced.lease.renew()
+	if len(m.announcements) == 1 && len(entry.State) < service.MaxPresenceBytes/2 {
+		return
+	}
+	// A relayed state that does not fit still arrives through its own tab's connection.
+	for client := range m.announcements {
+		if client != c.identity.yjsClient && len(m.encodePresence()) > service.MaxPresenceBytes {
+			m.withdrawAnnouncement(client)
+		}
+	}
+	if len(m.encodePresence()) > service.MaxPresenceBytes {
+		m.withdrawAnnouncement(entry.Client)
+		c.sendWarning(errAwarenessTooLarge)
+	}
+}
+
+func (r *room) newAnnouncement(c *connection, client uint64) *announcement {
+	return &announcement{lease: lease{
+		timeout: r.handler.config.Limits.AwarenessTimeout, mutex: &r.mutex, requestRenewal: c.requestRenewal,
+		expire: func() {
+			c.member.withdrawAnnouncement(client)
+			c.session.SetPresence(c.member.encodePresence())
+		},
+	}}
+}
+
+func (m *member) withdrawAnnouncement(client uint64) {
+	if announced := m.announcements[client]; announced != nil {
+		announced.lease.stop()
+		delete(m.announcements, client)
+	}
+}
+
+func (m *member) encodePresence() []byte {
+	if len(m.announcements) == 0 {
+		return nil
+	}
+	entries := make([]yjs.AwarenessEntry, 0, len(m.announcements))
+	for _, announced := range m.announcements {
+		entries = append(entries, announced.AwarenessEntry)
+	}
+	return yjs.EncodeAwareness(entries)
+}
+
+// requestRenewal requires room.mutex.
+func (c *connection) requestRenewal() {
+	if len(c.member.announcements) == 0 {
+		return
+	}
+	if own := c.member.announcements[c.identity.yjsClient]; own != nil {
+		c.sendOwnRemoval(own.Client, own.Clock)
+	}
+}
+
+// sendOwnRemoval makes the Yjs client increment its clock and announce its state again.
+func (c *connection) sendOwnRemoval(client, clock uint64) {
+	if !c.socket.IsCongested() {
+		c.sendMessage(yjs.MessageAwareness, yjs.EncodeAwareness([]yjs.AwarenessEntry{{Client: client, Clock: clock}}))
+	}
+}
+
+func (r *room) applyPresence(presence map[string]*wire.Presence) {
+	changes, hasReconnect := r.awareness.applyPresence(presence)
+	r.broadcastAwareness(changes)
+	// A client that reconnects has removed the others' states, and ignores them until their clocks rise.
+	if hasReconnect && !r.isRenewalDue {
+		r.isRenewalDue = true
+		time.AfterFunc(renewalDelay, r.requestRenewals)
+	}
+}
+
+// broadcastAwareness sends each member the changes of all other sessions in one message, which it echoes once.
+func (r *room) broadcastAwareness(changes map[string][]yjs.AwarenessEntry) {
+	if len(changes) == 0 {
+		return
+	}
+	type section struct{ start, end, entryCount int }
+	var encoded []byte
+	sections, entryCount := make(map[string]section, len(changes)), 0
+	for sessionID, entries := range changes {
+		start := len(encoded)
+		encoded, entryCount = yjs.AppendAwarenessEntries(encoded, entries), entryCount+len(entries)
+		sections[sessionID] = section{start, len(encoded), len(entries)}
+	}
+	encodeHeader := func(omitted section) []byte {
+		count := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(entryCount-omitted.entryCount))
+		return append(yjs.EncodeMessageHeader(yjs.MessageAwareness, len(count)+len(encoded)-omitted.end+omitted.start), count...)
+	}
+	header := encodeHeader(section{})
+	for c := range r.members {
+		switch own, hasOwn := sections[c.sessionID]; {
+		case !c.member.acceptsBroadcasts() || own.entryCount == entryCount:
+		case hasOwn:
+			r.sendParts(c, encodeHeader(own), encoded[:own.start], encoded[own.end:])
+		default:
+			r.sendParts(c, header, encoded)
+		}
+	}
+}
+
+func (r *room) requestRenewals() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isRenewalDue = false
+	for c := range r.members {
+		if c.member.acceptsBroadcasts() {
+			c.requestRenewal()
+		}
+	}
+}
+
+func (r *room) sendAwareness(c *connection, entries []yjs.AwarenessEntry) {
+	if len(entries) > 0 {
+		r.sendToMember(c, yjs.MessageAwareness, yjs.EncodeAwareness(entries))
+	}
+}
+
+func (r *room) answerAwarenessQuery(c *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	c.sendMessage(yjs.MessageAwareness, yjs.EncodeAwareness(r.awareness.listStates(c.sessionID)))
+}

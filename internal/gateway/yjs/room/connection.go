@@ -1,0 +1,269 @@
+package room
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"hash/maphash"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/upload"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+const (
+	// maxViewerMessageBytes holds every message but an update, which a viewer cannot store.
+	maxViewerMessageBytes = service.MaxEditBytes
+	// maxStateVectorBytes holds about 150,000 clients. A larger state vector counts as empty.
+	maxStateVectorBytes = 1 << 20
+)
+
+var errReadOnly = protocol.NewError(protocol.CodePermissionDenied, "the token does not grant write, so local changes are not stored")
+
+// connection is one y-websocket client.
+type connection struct {
+	handler  *Handler
+	socket   *socket.Conn
+	openedAt time.Time
+	// sentAt is the time.Duration from openedAt to the last message.
+	sentAt   atomic.Int64
+	identity clientIdentity
+	// isRefused is set from a terminal error, or an expiry during a transfer, until the socket closes. Messages have no effect meanwhile.
+	isRefused     atomic.Bool
+	warnedCodes   sync.Map
+	token         string
+	hasTokenInURL bool
+	// isSingleProvider is set if the application has declared that its Y.Doc gets remote content only from this node.
+	isSingleProvider bool
+
+	// The remaining fields are zero if the handshake was refused.
+	room *room
+	// session provides the linearizable read, the presence and the placement weight.
+	session            service.Session
+	sessionID, subject string
+	stopWatchingToken  func()
+	// appender and sequencer are nil for a read-only client.
+	appender  *appender
+	sequencer *sequencer
+	isBot     bool
+	// finishBatch is nil unless the connection has replayed saved updates. finishWriting calls it under Handler.mutex.
+	finishBatch func(unstored *UnstoredUpdates, isResumable bool)
+
+	// room.mutex guards member.
+	member member
+}
+
+func (h *Handler) newConnection(roomName string) *connection {
+	return &connection{handler: h, openedAt: time.Now(), identity: clientIdentity{
+		requestHash: maphash.String(h.refusals.seed, roomName), isKnown: make(chan struct{}),
+	}}
+}
+
+// ServeSocket serves the WebSocket handshake for a percent-encoded document ID.
+func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID string) {
+	c := h.newConnection(escapedID)
+	// A browser cannot read the status of a refused handshake, so refusals are close codes.
+	var err error
+	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain, AcceptsAnySubprotocol: true, DrainsInput: true}); err != nil {
+		return
+	}
+	documentID, idFailure := httpapi.ParseDocumentID(escapedID)
+	if socket.HasStrayPercent(escapedID) {
+		idFailure = protocol.NewError(protocol.CodeInvalidDocumentID, "the room name is not percent-encoded; pass it through encodeURIComponent")
+	}
+	query, queryFailure := parseParameters(r.URL.RawQuery)
+	c.hasTokenInURL, c.isSingleProvider = query.token != "", query.isSingleProvider
+	c.token = strings.Clone(cmp.Or(auth.GetBearerToken(r), query.token))
+	// An unhealthy node may have a wrong clock, so its refusal of a token is not final.
+	healthFailure := h.config.CheckHealth()
+	grant, tokenFailure := h.config.Verifier.Authorize(c.token, documentID, auth.Read)
+	if failure := cmp.Or(idFailure, queryFailure, healthFailure, tokenFailure); failure != nil {
+		c.closeWithError(failure)
+		c.socket.Serve(c)
+		return
+	}
+	c.openDocument(documentID, grant, query.keepsDeleted)
+}
+
+func (c *connection) handleDrain() {
+	if !c.isRefused.Load() {
+		c.room.resumeMember(c)
+	}
+}
+
+func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDeleted bool) {
+	options := service.OpenOptions{DocumentID: documentID, Subject: grant.Subject()}
+	if grant.Allows(documentID, auth.Write) {
+		options.Editor, options.KeepsDeleted, options.IsBot = true, keepsDeleted, grant.IsBot()
+	}
+	c.joinRoom(options)
+	c.stopWatchingToken = c.handler.config.Verifier.Watch(grant, nil, c.handleTokenEnd)
+	c.socket.Serve(c)
+}
+
+// joinRoom takes the options that the client and its token determine. closeDocument must follow.
+func (c *connection) joinRoom(options service.OpenOptions) {
+	h := c.handler
+	c.room, c.sessionID, c.subject, c.isBot = h.acquireRoom(options.DocumentID), generateClientID(), options.Subject, options.IsBot
+	options.ClientID, options.SkipHistory, options.IgnoresPresence = c.sessionID, true, true
+	if options.Editor {
+		h.writerCount.Add(1)
+		h.compactor.addWriter(options.DocumentID)
+		// This precedes the linearizable read, so sync step 2 has the author's earlier edits.
+		c.appender, c.sequencer = newAppender(c, getAppendFlags(options.KeepsDeleted)), newSequencer(c)
+	}
+	c.room.addMember(c)
+	c.session = h.config.Service.Open(options, &connectionListener{connection: c})
+}
+
+// closeDocument waits until the connection's updates are stored.
+func (c *connection) closeDocument() {
+	c.room.removeMember(c)
+	c.session.Close()
+	if c.appender != nil {
+		c.finishWriting()
+		c.handler.compactor.removeWriter(c.room.documentID)
+	}
+	c.handler.releaseRoom(c.room)
+}
+
+// HandleEnd implements socket.Receiver.
+func (c *connection) HandleEnd(err error) {
+	if c.room != nil {
+		defer c.closeDocument()
+		defer c.stopWatchingToken()
+	}
+	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
+		c.closeWithCode(terminalCloseBase+http.StatusBadRequest, newViolation(err))
+	} else if errors.Is(err, capacity.ErrNoMemory) {
+		c.closeWithError(capacity.ErrNoMemory)
+	} else {
+		c.closeWithError(nil)
+	}
+}
+
+// ReceiveMessage implements socket.Receiver.
+func (c *connection) ReceiveMessage() error {
+	data, err := c.socket.ReadMessage(c.getMessageLimit())
+	switch {
+	case errors.Is(err, socket.ErrMessageTooLarge):
+		if c.appender != nil {
+			c.closeWithError(httpapi.ErrYjsUpdateTooLarge)
+		} else if !c.isRefused.Load() {
+			c.sendWarning(errReadOnly)
+		}
+		return c.socket.DiscardMessage()
+	case err != nil:
+		return err
+	}
+	if failure := c.handleMessage(data); failure != nil {
+		c.closeWithError(failure)
+	}
+	return nil
+}
+
+func (c *connection) getMessageLimit() int {
+	switch {
+	case c.isRefused.Load():
+		return upload.ChunkBytes - 1 // A refused client cannot use the memory budget.
+	case c.appender == nil:
+		return maxViewerMessageBytes
+	default:
+		return httpapi.MaxYjsUpdateBytes
+	}
+}
+
+func (c *connection) handleMessage(data []byte) *protocol.Error {
+	switch messageType, payload, err := yjs.ParseMessage(data); {
+	case err != nil:
+		return newViolation(err)
+	case messageType == yjs.MessageAwareness:
+		c.handleAwareness(payload)
+	case c.isRefused.Load():
+	case messageType == yjs.MessageSyncStep1:
+		return c.handleStep1(payload)
+	case messageType == yjs.MessageSyncStep2, messageType == yjs.MessageUpdate:
+		return c.handleUpdate(messageType, payload)
+	case messageType == yjs.MessageQueryAwareness:
+		c.socket.WaitForDrain()
+		c.room.answerAwarenessQuery(c)
+	default:
+		return newViolation(errors.New("only a server sends auth messages"))
+	}
+	return nil
+}
+
+func (c *connection) handleStep1(payload []byte) *protocol.Error {
+	c.socket.WaitForDrain()
+	isOversized := len(payload) > maxStateVectorBytes
+	if isOversized {
+		payload = yjs.StateVector{}.Encode()
+	}
+	release := c.handler.admitInput(len(payload))
+	vector, err := yjs.ParseStateVector(payload)
+	release()
+	if err != nil {
+		return newViolation(err)
+	}
+	if c.sequencer != nil && !isOversized {
+		c.sequencer.handleStep1(vector)
+	}
+	c.room.requestSync(c, vector, !isOversized)
+	return nil
+}
+
+func (c *connection) handleUpdate(messageType yjs.MessageType, payload []byte) *protocol.Error {
+	if len(payload) <= socket.MaxBorrowedBytes {
+		payload = bytes.Clone(payload)
+	}
+	switch update, err := c.subtractStored(payload); {
+	case err != nil:
+		return newViolation(err)
+	case c.sequencer != nil && messageType == yjs.MessageSyncStep2:
+		c.sequencer.handleStep2(update)
+	case c.sequencer != nil && !update.IsEmpty():
+		return c.sequencer.handleUpdate(update)
+	case update.HasInsertions():
+		// Editors change a viewer's document by themselves, so this is no reason to stop serving it. Yjs
+		// itself deletes redundant formatting, which deserves no warning either.
+		c.sendWarning(errReadOnly)
+	}
+	return nil
+}
+
+// subtractStored returns the part of an update that the room lacks. It never waits for the room to load, because a close
+// would discard the messages behind this one.
+func (c *connection) subtractStored(payload []byte) (*yjs.Update, error) {
+	defer c.handler.admitInput(len(payload))()
+	update, err := yjs.ParseClientUpdate(payload)
+	if err != nil {
+		return nil, err
+	}
+	return c.room.subtractStored(update), nil
+}
+
+func (c *connection) sendMessage(messageType yjs.MessageType, payload []byte) (isWritable bool) {
+	return c.sendParts(yjs.EncodeMessageHeader(messageType, len(payload)), payload)
+}
+
+// sendParts sends their concatenation as a message.
+func (c *connection) sendParts(parts ...[]byte) (isWritable bool) {
+	c.sentAt.Store(int64(time.Since(c.openedAt)))
+	return c.socket.SendDelivery(parts...)
+}
+
+func newViolation(err error) *protocol.Error {
+	return protocol.NewError(protocol.CodeProtocolViolation, "%v", err)
+}

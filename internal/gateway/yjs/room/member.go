@@ -1,0 +1,193 @@
+package room
+
+import (
+	"bytes"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+)
+
+// maxDifferenceBytes bounds an update that is encoded for a single client.
+const maxDifferenceBytes = 4 << 20
+
+var emptyUpdate = new(yjs.Update).Encode()
+
+// member is what a room knows about one connection's copy of the document.
+type member struct {
+	// head is the result of the connection's linearizable read, or nil until then.
+	head *wire.Page
+	// requested is the state vector of an unanswered sync step 1.
+	requested yjs.StateVector
+	// isRequestExact is false if requested replaces a state vector that was too large.
+	isRequestExact bool
+	// isCurrent is set once the room has reached head, which closes becameCurrent. The member then receives awareness.
+	isCurrent     bool
+	becameCurrent chan struct{}
+	// isSynchronized is set by the first sync step 2. An earlier update could lack its predecessors.
+	isSynchronized bool
+	// suspended is the state vector at which the socket became congested or a transfer started, or nil.
+	// Broadcasts skip the member until that has ended, and one difference then replaces them.
+	suspended      yjs.StateVector
+	isTransferring bool
+	// expiry is set if the token has expired during the transfer.
+	expiry *protocol.Error
+	// missed holds the skipped updates while they have at most maxUndividedBytes.
+	missed      [][]byte
+	missedBytes int
+	// announcements is indexed by Yjs client.
+	announcements map[uint64]*announcement
+}
+
+func (m *member) acceptsBroadcasts() bool {
+	return m.isCurrent && m.suspended == nil
+}
+
+func (m *member) recordMissed(update []byte) {
+	m.missedBytes += len(update)
+	if m.missedBytes <= maxUndividedBytes {
+		m.missed = append(m.missed, update)
+	}
+}
+
+func (r *room) addMember(c *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	c.member = member{becameCurrent: make(chan struct{}), announcements: map[uint64]*announcement{}}
+	if failure := r.failure.Load(); failure != nil {
+		r.closeMember(c, failure)
+		return
+	}
+	r.members[c] = struct{}{}
+	if c.appender != nil {
+		r.hadWriter = true
+	}
+	r.scheduleCompaction()
+}
+
+func (r *room) removeMember(c *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.members, c)
+	delete(r.joining, c)
+	for client := range c.member.announcements {
+		c.member.withdrawAnnouncement(client)
+	}
+}
+
+func (r *room) requestSync(c *connection, vector yjs.StateVector, isExact bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	c.member.requested, c.member.isRequestExact = vector, isExact
+	r.synchronizeMember(c)
+}
+
+// synchronizeMember sends the sync messages that are due. Step 2 sets the client's "synced" flag, so
+// it waits for every edit that was acknowledged before the client connected.
+func (r *room) synchronizeMember(c *connection) {
+	m := &c.member
+	isNew := !m.isCurrent
+	switch {
+	case m.head == nil || r.head == nil || m.isTransferring || r.failure.Load() != nil:
+		return
+	case isNew && r.isOutdated(m.head):
+		r.closeMembers(protocol.NewError(protocol.CodeHistoryChanged, "the document's content was replaced"))
+		return
+	case r.history.seq < m.head.Seq:
+		return
+	case isNew:
+		m.isCurrent, r.hadCurrentMember = true, true
+		close(m.becameCurrent)
+		delete(r.joining, c)
+	}
+	// Step 1 comes first, so that a client has sent its offline edits before it reports "synced".
+	if isNew && c.appender != nil {
+		c.sendMessage(yjs.MessageSyncStep1, r.history.document.StateVector().Encode())
+	}
+	if m.requested != nil {
+		answer := transfer{messageType: yjs.MessageSyncStep2, update: r.encodeDifference(m.requested)}
+		if !m.isSynchronized && m.isRequestExact {
+			answer.vector = m.requested // A later one may precede updates that were on their way.
+		}
+		r.sendUpdate(c, answer)
+		m.requested, m.isSynchronized = nil, true
+	}
+	if isNew {
+		r.sendAwareness(c, r.awareness.listStates(c.sessionID))
+	}
+}
+
+// encodeDifference returns the whole document to a client that has nothing or lacks a lot. That
+// encoding is shared, so many such clients cost no more memory than one.
+func (r *room) encodeDifference(vector yjs.StateVector) []byte {
+	document := &r.history.document
+	if len(vector) > 0 {
+		if difference := document.EncodeDifference(vector); len(difference) <= maxDifferenceBytes {
+			return difference
+		}
+	}
+	encoded, err := document.Compact()
+	if err != nil {
+		r.handler.config.Logger.Error("compaction failed", "document_id", r.documentID, "error", err)
+		return document.EncodeDifference(vector)
+	}
+	return encoded
+}
+
+// sendToMember requires that the member has every update of the room after this message.
+func (r *room) sendToMember(c *connection, messageType yjs.MessageType, payload []byte) {
+	r.sendParts(c, yjs.EncodeMessageHeader(messageType, len(payload)), payload)
+}
+
+// sendParts is sendToMember for an encoded message.
+func (r *room) sendParts(c *connection, parts ...[]byte) {
+	if !c.sendParts(parts...) && c.member.suspended == nil {
+		c.member.suspended = r.history.document.StateVector()
+	}
+}
+
+func (r *room) resumeMember(c *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if c.member.suspended != nil && !c.member.isTransferring {
+		r.sendMissed(c, yjs.MessageUpdate)
+	}
+}
+
+// sendMissed ends a member's suspension. It omits an empty difference unless that is a sync step 2.
+func (r *room) sendMissed(c *connection, messageType yjs.MessageType) {
+	// A difference repeats every deletion, so it could start one transfer after another.
+	difference := emptyUpdate
+	if missed := c.member.missed; c.member.missedBytes > maxUndividedBytes {
+		difference = r.encodeDifference(c.member.suspended)
+	} else if len(missed) > 0 {
+		difference = yjs.MergeValidUpdates(missed)
+	}
+	c.member.suspended, c.member.missed, c.member.missedBytes = nil, nil, 0
+	if messageType == yjs.MessageSyncStep2 || c.member.isSynchronized && !bytes.Equal(difference, emptyUpdate) {
+		r.sendUpdate(c, transfer{messageType: messageType, update: difference})
+	}
+	r.sendAwareness(c, append(r.awareness.listStates(c.sessionID), r.awareness.listRemovals()...))
+}
+
+func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {
+	var header, encoded []byte
+	for c := range r.members {
+		isAuthor := c.appender != nil && (authorID == *c.appender.clientID.Load() || authorID == c.appender.firstClientID)
+		if isAuthor || !c.member.isSynchronized {
+			continue
+		}
+		if encoded == nil {
+			encoded = update.Encode()
+			header = yjs.EncodeMessageHeader(yjs.MessageUpdate, len(encoded))
+		}
+		switch {
+		case !c.member.acceptsBroadcasts():
+			c.member.recordMissed(encoded)
+		case len(encoded) <= maxUndividedBytes:
+			r.sendParts(c, header, encoded)
+		default:
+			r.sendUpdate(c, transfer{messageType: yjs.MessageUpdate, update: encoded})
+		}
+	}
+}

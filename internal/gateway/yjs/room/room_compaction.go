@@ -1,0 +1,88 @@
+package room
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+const (
+	// The saving that a compaction must achieve is half its snapshot, within these bounds. So a
+	// document stores less than twice its snapshot, and snapshots write 2 bytes per byte of log.
+	minSavingBytes = 64 << 10
+	maxSavingBytes = 16 << 20
+	// compactionDelay, plus as much jitter, lets one of a document's gateways compact before the rest.
+	compactionDelay = 500 * time.Millisecond
+	// roomCompactionRetryDelay is long, because the usual cause of a failure is overload.
+	roomCompactionRetryDelay = 5 * time.Second
+)
+
+func getRequiredSaving(snapshotBytes int) int {
+	return min(max(snapshotBytes/2, minSavingBytes), maxSavingBytes)
+}
+
+// scheduleCompaction requires room.mutex.
+func (r *room) scheduleCompaction() {
+	if r.bytesUntilCheck == 0 && r.hadWriter && !r.isCompactionDue {
+		r.isCompactionDue = true
+		time.AfterFunc(compactionDelay+rand.N(compactionDelay), r.runCompaction)
+	}
+}
+
+func (r *room) runCompaction() {
+	if r.isReleased() {
+		return
+	}
+	r.mutex.Lock()
+	seq := r.history.seq
+	r.mutex.Unlock()
+	failure := r.compactDocument()
+	r.handler.compactor.reportFailure(r.documentID, failure)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if failure.GetRetryable() {
+		r.bytesUntilCheck = 0
+		time.AfterFunc(roomCompactionRetryDelay, r.runCompaction)
+		return
+	}
+	if r.isCompactionDue = false; r.history.seq > seq {
+		r.scheduleCompaction()
+	}
+}
+
+func (r *room) compactDocument() *protocol.Error {
+	snapshotBytes, previousBytes, isDue := r.estimateSnapshot()
+	if !isDue {
+		return nil
+	}
+	// A current subscriber is not told when another gateway compacts the document.
+	h := r.handler
+	response, failure := h.submitRequest(h.ctx, r.documentID, wire.NewLocateRequest())
+	storedBytes := int(response.GetLocation().GetSizeBytes())
+	if failure == nil && storedBytes-snapshotBytes >= getRequiredSaving(snapshotBytes)/2 {
+		storedBytes, failure = snapshotBytes, h.compactor.compactDocument(r.documentID, compactIfChanged)
+	}
+	if failure != nil {
+		return failure
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.storedBytes = max(r.history.storedBytes-previousBytes, 0) + storedBytes
+	return nil
+}
+
+// estimateSnapshot reports whether a snapshot would save enough of the storedBytes.
+func (r *room) estimateSnapshot() (snapshotBytes, storedBytes int, isDue bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	storedBytes = r.history.storedBytes
+	if r.bytesUntilCheck > 0 || storedBytes < minSavingBytes || !r.hadWriter || !r.history.isCompactable() || r.failure.Load() != nil {
+		return 0, 0, false
+	}
+	snapshot, _ := r.history.document.Compact() // The compaction itself reports an error.
+	requiredSaving := getRequiredSaving(len(snapshot))
+	r.bytesUntilCheck = requiredSaving / 2
+	return len(snapshot), storedBytes, storedBytes-len(snapshot) >= requiredSaving
+}

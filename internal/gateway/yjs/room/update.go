@@ -1,0 +1,169 @@
+package room
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+func getAppendFlags(keepsDeleted bool) uint32 {
+	if keepsDeleted {
+		return wire.FlagYjs | wire.FlagKeepDeleted
+	}
+	return wire.FlagYjs
+}
+
+// StoreUpdate implements httpapi.Yjs.
+func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data []byte) (seq uint64, failure *protocol.Error) {
+	ctx = attachDeadline(ctx, target, len(data))
+	release, failure := h.admitRequestInput(ctx, len(data))
+	if failure != nil {
+		return 0, failure
+	}
+	update, err := yjs.ParseClientSequence(data)
+	release()
+	if err != nil {
+		return 0, protocol.NewError(protocol.CodeInvalidYjsUpdate, "the body is an %v", err)
+	}
+	memory := h.newHistoryMemory()
+	defer memory.Release()
+	// The request has reserved data itself.
+	if failure := memory.TryResize(max(0, update.MemoryBytes()-len(data))); failure != nil {
+		return 0, failure
+	}
+	if !target.IsDryRun && update.HasDeletions() {
+		h.compactor.addWriter(target.DocumentID)
+		defer h.compactor.removeWriter(target.DocumentID)
+	}
+	loaded, failure := h.loadForUpdate(ctx, target, update, memory)
+	if failure != nil || target.IsDryRun {
+		return 0, failure
+	}
+	hasMapWrites := update.HasMapWrites() // The plan is the last use of update, whose memory is free then.
+	request, hasDeletions, failure := loaded.planUpdate(update)
+	if failure != nil {
+		return 0, failure
+	}
+	if request == nil {
+		return loaded.seq, h.commitFlags(ctx, target.DocumentID, loaded, target.KeepsDeleted)
+	}
+	storedBytes, hasCompactedSize := loaded.storedBytes+len(request.Edits[0]), request.CompactedSize != nil
+	seq, failure = h.submitAppend(ctx, target, loaded, request)
+	// compactFullDocument would otherwise wait for the memory of this request.
+	loaded.document = yjs.Document{}
+	memory.Release()
+	// The plan has every deletion that follows from the update, unless another edit precedes the append.
+	if hasDeletions || hasMapWrites && seq != loaded.seq+1 {
+		h.compactor.addWriter(target.DocumentID)
+		defer h.compactor.removeWriter(target.DocumentID)
+	}
+	switch {
+	case failure.GetCode() == protocol.CodeDocumentTooLarge && hasCompactedSize:
+		h.compactor.compactFullDocument(target.DocumentID)
+		return 0, protocol.NewError(protocol.CodeUnavailable, "the document has grown since seq %d, at which the update would fit", loaded.seq)
+	case failure != nil:
+		return 0, failure
+	case storedBytes > service.MaxDocumentBytes:
+		h.compactor.compactFullDocument(target.DocumentID)
+	}
+	_ = h.commitFlags(ctx, target.DocumentID, loaded, false) // The update is stored, and the next one tries again.
+	return seq, nil
+}
+
+// loadForUpdate refuses an update that Yjs would apply in part. It creates a missing document only for an
+// update that an empty one accepts.
+func (h *Handler) loadForUpdate(
+	ctx context.Context, target httpapi.Target, update *yjs.Update, memory *historyMemory,
+) (*storedHistory, *protocol.Error) {
+	empty := history{document: yjs.Document{KeepsDeleted: target.KeepsDeleted}}
+	refusal := empty.checkDependencies(target, update)
+	if refusal == nil && update.MemoryBytes() > service.MaxDocumentBytes {
+		empty.document.Apply(update)
+		refusal = checkSize(update, len(empty.document.EncodeDifference(nil)))
+	}
+	loaded, failure := h.loadHistory(ctx, historyRead{
+		documentID: target.DocumentID, historyID: target.HistoryID, memory: memory, keepsDeleted: target.KeepsDeleted,
+		first: &wire.Read{Create: target.HistoryID == 0 && refusal == nil && !target.IsDryRun},
+	})
+	switch {
+	case failure == nil && target.ComparesContent && loaded.document.HasConflict(update):
+		return nil, protocol.NewError(protocol.CodeYjsIDConflict, "the document has other content under an ID of the update at seq %d", loaded.seq)
+	case failure == nil:
+		return loaded, loaded.checkDependencies(target, update)
+	case failure.Code == protocol.CodeNotFound && target.HistoryID == 0:
+		return nil, cmp.Or(refusal, failure)
+	default:
+		return nil, failure
+	}
+}
+
+// checkDependencies lets the PATCH requests of a job arrive in any order, unless one would lose the content
+// that it replaces while its insertions stay pending.
+func (h *history) checkDependencies(target httpapi.Target, update *yjs.Update) *protocol.Error {
+	added := h.document.Subtract(update)
+	if (target.RequiresDependencies || added.HasInsertions() && added.HasDeletions()) && !h.document.HasDependencies(added) {
+		return protocol.NewError(protocol.CodeMissingDependency, "the update depends on content that the document lacks at seq %d", h.seq)
+	}
+	return nil
+}
+
+// submitAppend stores the result of planAppend.
+func (h *Handler) submitAppend(ctx context.Context, target httpapi.Target, loaded *storedHistory, request *wire.Append) (seq uint64, failure *protocol.Error) {
+	// A client that has closed its connection may have repeated the request, and taken a refusal as final (I11).
+	if ctx.Err() != nil {
+		return 0, errCancelled
+	}
+	request.ClientId, request.FirstClientSeq, request.IsAnonymous = cmp.Or(target.ClientID, service.MakeRequestClientID(rand.Text())), 1, true
+	request.Subject, request.IsBot = target.Subject, target.IsBot
+	response, failure := h.submitRequest(ctx, target.DocumentID,
+		&wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Append{Append: request}})
+	if failure != nil {
+		return 0, failure
+	}
+	return response.Acks[0].FirstSeq, nil
+}
+
+// planUpdate is planAppend, but returns no append if the document has all of update. hasDeletions includes
+// the deletions that Yjs derives, such as that of a concurrent map value.
+func (h *history) planUpdate(update *yjs.Update) (request *wire.Append, hasDeletions bool, failure *protocol.Error) {
+	if h.document.Subtract(update).IsEmpty() {
+		return nil, false, nil
+	}
+	added, sizeBytes := h.document.PlanMerge([]*yjs.Update{update})
+	request, failure = h.createAppend(added, sizeBytes)
+	return request, added.HasDeletions(), failure
+}
+
+// planAppend returns an append, without a client, of one edit with everything that updates add. The
+// owner accepts it if the document fits its limit once compacted, so a change that deletes as much as it
+// inserts stays atomic in a full document.
+func (h *history) planAppend(updates ...*yjs.Update) (*wire.Append, *protocol.Error) {
+	return h.createAppend(h.document.PlanMerge(updates))
+}
+
+// createAppend takes the results of PlanMerge.
+func (h *history) createAppend(added *yjs.Update, sizeBytes int) (*wire.Append, *protocol.Error) {
+	if failure := checkSize(added, sizeBytes); failure != nil {
+		return nil, failure
+	}
+	request := &wire.Append{Edits: [][]byte{added.Encode()}, Flags: getAppendFlags(h.document.KeepsDeleted)}
+	if sizeBytes <= service.MaxDocumentBytes && h.isCompactable() {
+		request.CompactedSize = &wire.CompactedSize{Seq: h.seq, SizeBytes: uint64(sizeBytes)}
+	}
+	return request, nil
+}
+
+// checkSize takes the size of the compacted document with added. The owner has a reserve for an edit that only deletes.
+func checkSize(added *yjs.Update, sizeBytes int) *protocol.Error {
+	if sizeBytes > service.MaxDocumentBytes && added.HasInsertions() {
+		return protocol.NewError(protocol.CodeDocumentTooLarge,
+			"the document would have %d bytes, and the limit is %d (128 MiB)", sizeBytes, service.MaxDocumentBytes)
+	}
+	return nil
+}
