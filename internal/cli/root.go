@@ -25,6 +25,7 @@ func NewRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newCommandGroup("site", "Drain or remove a site, or find the nearest one",
 			newDrainCommand(siteTarget), newRemoveCommand(siteTarget), newNearestCommand()),
+		newCommandGroup("upgrade", "End a rolling upgrade", newFinalizeCommand()),
 		newVersionCommand(),
 	)
 }

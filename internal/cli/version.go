@@ -20,14 +20,16 @@ func newVersionCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if asJSON {
 				return printJSON(command.OutOrStdout(), map[string]any{
-					"version":     version.Get(),
-					"disk_format": disk.FormatVersion,
-					"wire_format": link.WireVersion,
-					"go":          runtime.Version(),
+					"version":             version.Get(),
+					"disk_format":         disk.FormatVersion,
+					"wire_format":         link.WireVersion,
+					"min_cluster_version": version.MinCluster,
+					"max_cluster_version": version.MaxCluster,
+					"go":                  runtime.Version(),
 				})
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "bivane %s (disk format %d, wire format %d, %s)\n",
-				version.Get(), disk.FormatVersion, link.WireVersion, runtime.Version())
+			_, err := fmt.Fprintf(command.OutOrStdout(), "bivane %s (disk format %d, wire format %d, cluster versions %d to %d, %s)\n",
+				version.Get(), disk.FormatVersion, link.WireVersion, version.MinCluster, version.MaxCluster, runtime.Version())
 			return err
 		},
 	}

@@ -4,10 +4,12 @@
 package host
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -18,7 +20,7 @@ type Environment struct {
 	// BootID is random, not 0, and different on each start.
 	BootID uint64
 	Clock  *Clock
-	// Admission orders and paces the work of the event loop. It alone is safe for concurrent use.
+	// Admission orders and paces the work of the event loop. Only it and ClusterVersion are safe for concurrent use.
 	Admission *admission.Controller
 	Random    *rand.Rand
 	Network   Network
@@ -27,10 +29,21 @@ type Environment struct {
 	// Allocate passes an empty buffer with capacityBytes to done, in a later event. Clearing a large one
 	// takes too long for the event loop.
 	Allocate func(capacityBytes int, done func([]byte))
+	// ClusterVersion is opened by the links, before the node handles a message that depends on it.
+	ClusterVersion version.Gate
+	// MaxClusterVersion is 0, unless a test emulates a build that supports less than version.MaxCluster.
+	MaxClusterVersion version.Cluster
+	// RaiseDiskFormat, unless it is nil, durably makes older builds refuse the disk.
+	RaiseDiskFormat func()
 	// NetworkWarning, unless empty, tells operators how the host makes connections slow.
 	NetworkWarning string
 	// Restart ends this boot soon after the current turn, as a crash does, and starts a new one from the same disk.
 	Restart func()
+}
+
+// GetMaxClusterVersion returns the newest cluster version that the node supports.
+func (e *Environment) GetMaxClusterVersion() version.Cluster {
+	return cmp.Or(e.MaxClusterVersion, version.MaxCluster)
 }
 
 // NewID returns a random ID that is not 0.

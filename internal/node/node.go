@@ -174,7 +174,7 @@ func (n *node) startFabric(context.Context) (err error) {
 	n.env = &host.Environment{
 		Self: n.self, Clock: n.loop.Clock(), Admission: n.loop.Admission(), Random: rand.New(rand.NewChaCha8(seed)),
 		Network: n.transport, Disk: host.NewDisk(n.store, n.loop.Clock()), Logger: n.logger,
-		Restart: func() { n.reportFailure(errSuperseded) },
+		Restart: func() { n.reportFailure(errSuperseded) }, RaiseDiskFormat: n.raiseDiskFormat,
 		Allocate: func(capacityBytes int, done func([]byte)) {
 			go func() {
 				buffer := make([]byte, 0, capacityBytes)

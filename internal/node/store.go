@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/disk"
@@ -44,6 +45,18 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	n.metrics.addCounter("bivane_disk_read_errors_total", "Reads of a stored block that failed or had a wrong checksum.", n.store.CountReadErrors)
 	n.metrics.addCounter("bivane_scrubbed_bytes_total", "Stored bytes whose checksums the scrub has verified.", n.store.CountScrubbedBytes)
 	return n.checkStoredIdentity()
+}
+
+// raiseDiskFormat never returns after a failure, like any other operation of the store.
+func (n *node) raiseDiskFormat() {
+	err := storage.RaiseFormat(n.platform.FS, n.config.DataDirectory)
+	if errors.Is(err, syscall.ENOSPC) {
+		err = errors.Join(err, storage.ErrDiskFull)
+	}
+	if err != nil {
+		n.reportFailure(fmt.Errorf("raise the disk format: %w", err))
+		select {}
+	}
 }
 
 // endBootOnDamage runs a goroutine that reads the store. If damage interrupts a turn, that turn never

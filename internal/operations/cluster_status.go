@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -101,6 +102,7 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 	if state.ClusterId != 0 {
 		cluster.ClusterId = fmt.Sprintf("%016x", state.ClusterId)
 	}
+	cluster.ClusterVersion = uint32(m.Env.ClusterVersion.GetCluster())
 	cluster.TargetReplicas = uint32(m.Repairer.GetVoterTarget())
 	collected := &collection{status: cluster, sites: sites, sitesByNode: map[string]string{}}
 	host.RunForEach(sites, func(site *overlay.Site, finish func()) {
@@ -152,6 +154,9 @@ func (m *Manager) addSiteStatus(cluster *wire.ClusterStatus, site *overlay.Site,
 		// The site may not have heard of a removal yet.
 		if m.Membership.IsLost(&wire.Node{Name: node.Name, Site: node.Site}) {
 			continue
+		}
+		if node.State != StateUnreachable {
+			node.MaxClusterVersion = cmp.Or(node.MaxClusterVersion, uint32(version.MinCluster))
 		}
 		stateCounts[node.State]++
 		summary.NodeCount++

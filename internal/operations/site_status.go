@@ -110,6 +110,7 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	transfers := m.Migrator.Statistics()
 	status := describeNode(m.Overlay.LocalNode(), m.determineLocalState())
 	status.Version, status.UptimeSeconds = version.Get(), uint32(now.Seconds())
+	status.MaxClusterVersion = uint32(m.Env.GetMaxClusterVersion())
 	status.NetworkWarning = m.Env.NetworkWarning
 	status.SafeToStop = census.isSafeToStop
 	status.Splits = uint32(census.Splits)

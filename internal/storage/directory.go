@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// formatFileName holds disk.FormatVersion outside Pebble, which modifies a store as it opens it.
+	// formatFileName holds the disk format outside Pebble, which modifies a store as it opens it.
 	formatFileName = "BIVANE_FORMAT"
 	// corruptionFileName keeps a node down after damage that it could not confine, although it might
 	// serve again until its next read of the damaged block.
@@ -44,10 +44,19 @@ func prepareDirectory(fs vfs.FS, directory string) (*pebble.Lock, error) {
 	}
 	// This follows the lock, which a running older build holds. It precedes any other write, so that
 	// such a build never reads data that it would misinterpret.
-	if err := writeLine(fs, formatPath, strconv.Itoa(disk.FormatVersion)); err != nil {
+	if err := writeLine(fs, formatPath, strconv.Itoa(disk.InitialFormatVersion)); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// RaiseFormat durably gives the open store in directory disk.FormatVersion, which older builds refuse.
+func RaiseFormat(fs vfs.FS, directory string) error {
+	path := fs.PathJoin(directory, formatFileName)
+	if version, err := readFormatVersion(fs, path); err != nil || version == disk.FormatVersion {
+		return err
+	}
+	return writeLine(fs, path, strconv.Itoa(disk.FormatVersion))
 }
 
 // lockDirectory keeps other processes out of directory until the lock is closed.
@@ -74,7 +83,7 @@ func checkFormatVersion(fs vfs.FS, path string) (isCurrent bool, err error) {
 		return false, fmt.Errorf("disk format %d is older than format %d, the oldest that this build reads: "+
 			"make a backup with the older build, and restore it into an empty cluster", version, disk.MinFormatVersion)
 	default:
-		return version == disk.FormatVersion, nil
+		return version >= disk.InitialFormatVersion, nil
 	}
 }
 

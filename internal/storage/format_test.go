@@ -30,14 +30,17 @@ var shouldWriteFixture = flag.Bool("write-fixture", false, "write the store of t
 // The fixture has a compacted and an ingested table, a sealed and an open segment, every kind of
 // record, and an unfinished erasure.
 func TestStoreOfEachFormatOpensWhole(t *testing.T) {
-	for version := disk.MinFormatVersion; version <= disk.FormatVersion; version++ {
-		path := fmt.Sprintf("testdata/format-%d.zip", version)
-		if *shouldWriteFixture && version == disk.FormatVersion {
-			writeFixture(t, path)
-		}
-		t.Run(fmt.Sprint("format-", version), func(t *testing.T) { checkFixture(t, path) })
+	if *shouldWriteFixture {
+		writeFixture(t, fmt.Sprintf("testdata/format-%d.zip", disk.FormatVersion))
 	}
-	t.Run("format-3-release", func(t *testing.T) { checkFixture(t, "testdata/format-3-release.zip") })
+	for version := disk.MinFormatVersion; version <= disk.InitialFormatVersion; version++ {
+		require.FileExists(t, fmt.Sprintf("testdata/format-%d.zip", version))
+	}
+	paths, err := filepath.Glob("testdata/format-*.zip")
+	require.NoError(t, err)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { checkFixture(t, path) })
+	}
 }
 
 func checkFixture(t *testing.T, path string) {
@@ -62,7 +65,7 @@ func checkFixture(t *testing.T, path string) {
 	}
 	version, err := os.ReadFile(filepath.Join(directory, "BIVANE_FORMAT"))
 	require.NoError(t, err)
-	require.Equal(t, fmt.Sprintln(disk.FormatVersion), string(version))
+	require.Equal(t, fmt.Sprintln(disk.InitialFormatVersion), string(version), "opening a store leaves it readable for the previous release")
 }
 
 // writeFixtureRound overwrites and deletes some keys of the earlier rounds.

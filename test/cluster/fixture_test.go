@@ -24,11 +24,14 @@ func TestStoredClustersOpen(t *testing.T) {
 	if *shouldWriteFixture {
 		writeFixture(t, getFixturePath(disk.FormatVersion))
 	}
-	for version := disk.MinFormatVersion; version <= disk.FormatVersion; version++ {
+	for version := disk.MinFormatVersion; version <= disk.InitialFormatVersion; version++ {
 		t.Run(fmt.Sprint("format-", version), func(t *testing.T) {
 			checkFixtureDocuments(t, startFixtureCluster(t, getFixturePath(version)))
 		})
 	}
+	t.Run("format-4-release", func(t *testing.T) {
+		checkFixtureDocuments(t, startFixtureCluster(t, "testdata/format-4-release.zip"))
+	})
 }
 
 // The second release wrote this cluster. Its document "forgotten" has these edits, and a snapshot at seq 2:

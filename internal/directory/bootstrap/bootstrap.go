@@ -44,6 +44,8 @@ type Initializer struct {
 	ReplicaCount int
 	// ShardIndexes restricts the shards that are created, which keeps simulations small. Nil is all.
 	ShardIndexes []int
+	// StartsUnfinalized leaves the new cluster at version.MinCluster, for a simulation of an upgrade.
+	StartsUnfinalized bool
 
 	waiters []func(error)
 	// unstartedCount is the number of nodes that have not confirmed the start of their home shards.
@@ -137,6 +139,9 @@ func (i *Initializer) prepareShards(sites, unreachable []*overlay.Site) {
 		clusterID := i.Env.NewID()
 		for _, shard := range choice.Shards {
 			shard.ProposedClusterId = clusterID
+		}
+		if !i.StartsUnfinalized {
+			i.Membership.RaiseClusterVersion(clusterID)
 		}
 		i.Membership.ProposeCluster(clusterID)
 		i.Directory.PrepareGroups(choice.Shards, func(err error) {

@@ -5,11 +5,15 @@ package disk
 import (
 	"encoding/binary"
 	"fmt"
+
+	"github.com/bivane/fabric/internal/format/version"
 )
 
 const (
-	// FormatVersion is the version of the stored format that this build writes.
-	FormatVersion = 4
+	// FormatVersion is the stored format of a node whose cluster has version.MaxCluster.
+	FormatVersion = int(version.MaxCluster)
+	// InitialFormatVersion is that of any other node, whose disk the previous release must still open.
+	InitialFormatVersion = int(version.MinCluster)
 	// MinFormatVersion is the first released version. Every later one only adds tables and fields
 	// whose absence has the earlier meaning, so a store is upgraded without rewriting its data.
 	MinFormatVersion = 2

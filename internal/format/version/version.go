@@ -1,4 +1,4 @@
-// Package version identifies the running build.
+// Package version identifies the running build, and the formats that its cluster may use.
 package version
 
 import "runtime/debug"

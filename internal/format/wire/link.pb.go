@@ -363,9 +363,12 @@ type Hello struct {
 	// A node of the sender's site had the sender's failure domain before the upgrade from disk format 2.
 	DomainPredatesUpgrade bool `protobuf:"varint,18,opt,name=domain_predates_upgrade,json=domainPredatesUpgrade,proto3" json:"domain_predates_upgrade,omitempty"`
 	// The sender hands over its groups, because it is about to stop.
-	Stopping      bool `protobuf:"varint,19,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stopping bool `protobuf:"varint,19,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The cluster versions that the sender supports. Release 0.3.0 sends neither, and supports only 4.
+	MinClusterVersion uint32 `protobuf:"varint,20,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,21,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -531,6 +534,20 @@ func (x *Hello) GetStopping() bool {
 	return false
 }
 
+func (x *Hello) GetMinClusterVersion() uint32 {
+	if x != nil {
+		return x.MinClusterVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 // BulkAcknowledgement acknowledges a frame of a bulk connection. The control connection carries
 // it, where it cannot wait behind a large frame.
 type BulkAcknowledgement struct {
@@ -619,7 +636,7 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\x12claimed_cluster_id\x18\x02 \x01(\x06R\x10claimedClusterId\x12,\n" +
 	"\x12receiver_is_member\x18\x03 \x01(\bR\x10receiverIsMember\x122\n" +
 	"\x05entry\x18\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05entry\x12+\n" +
-	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\x80\x05\n" +
+	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\xe0\x05\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12(\n" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
@@ -645,7 +662,9 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\ainquiry\x18\r \x01(\bR\ainquiry\x12,\n" +
 	"\x12receiver_is_member\x18\x0e \x01(\bR\x10receiverIsMember\x126\n" +
 	"\x17domain_predates_upgrade\x18\x12 \x01(\bR\x15domainPredatesUpgrade\x12\x1a\n" +
-	"\bstopping\x18\x13 \x01(\bR\bstopping\"A\n" +
+	"\bstopping\x18\x13 \x01(\bR\bstopping\x12.\n" +
+	"\x13min_cluster_version\x18\x14 \x01(\rR\x11minClusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18\x15 \x01(\rR\x11maxClusterVersion\"A\n" +
 	"\x13BulkAcknowledgement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"

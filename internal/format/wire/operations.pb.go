@@ -641,9 +641,11 @@ type ClusterStatus struct {
 	// Faults of the cluster as a whole, each with its remedy.
 	Problems []string `protobuf:"bytes,27,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The reporting node has not joined the cluster, so it may not know all sites and nodes.
-	Partial       bool `protobuf:"varint,40,opt,name=partial,proto3" json:"partial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Partial bool `protobuf:"varint,40,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The version of what the nodes store and send. `bivane upgrade finalize` raises it.
+	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -821,6 +823,13 @@ func (x *ClusterStatus) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // UnavailableSplit is a document or a home shard without a quorum.
@@ -1088,8 +1097,10 @@ type NodeStatus struct {
 	Refusal string `protobuf:"bytes,41,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Replicas that are kept but do not serve, because another document is registered with their ID.
 	UnregisteredReplicas uint32 `protobuf:"varint,50,opt,name=unregistered_replicas,json=unregisteredReplicas,proto3" json:"unregistered_replicas,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The newest cluster version that the node's build supports, or 0 if it is unreachable.
+	MaxClusterVersion uint32 `protobuf:"varint,60,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1293,6 +1304,13 @@ func (x *NodeStatus) GetRefusal() string {
 func (x *NodeStatus) GetUnregisteredReplicas() uint32 {
 	if x != nil {
 		return x.UnregisteredReplicas
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -1600,6 +1618,51 @@ func (x *DocumentList) GetMore() bool {
 	return false
 }
 
+// The result of `bivane upgrade finalize`.
+type Finalization struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Finalization) Reset() {
+	*x = Finalization{}
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finalization) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finalization) ProtoMessage() {}
+
+func (x *Finalization) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finalization.ProtoReflect.Descriptor instead.
+func (*Finalization) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Finalization) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_bivane_wire_v1_operations_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_operations_proto_rawDesc = "" +
@@ -1656,7 +1719,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x19over_replicated_documents\x18\a \x01(\rR\x17overReplicatedDocuments\"0\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"\xc5\a\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\xee\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1681,7 +1744,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x16over_replicated_splits\x18\x1a \x01(\rR\x14overReplicatedSplits\x124\n" +
 	"\x16usable_failure_domains\x18\x1c \x01(\rR\x14usableFailureDomains\x12\x1a\n" +
 	"\bproblems\x18\x1b \x03(\tR\bproblems\x12\x18\n" +
-	"\apartial\x18( \x01(\bR\apartial\"\x90\x02\n" +
+	"\apartial\x18( \x01(\bR\apartial\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\x90\x02\n" +
 	"\x10UnavailableSplit\x12$\n" +
 	"\vdocument_id\x18\x01 \x01(\tH\x00R\n" +
 	"documentId\x88\x01\x01\x12\"\n" +
@@ -1709,7 +1773,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\x94\a\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xc4\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1738,7 +1802,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x14quarantined_replicas\x18\x1f \x01(\rR\x13quarantinedReplicas\x12'\n" +
 	"\x0fnetwork_warning\x18( \x01(\tR\x0enetworkWarning\x12\x18\n" +
 	"\arefusal\x18) \x01(\tR\arefusal\x123\n" +
-	"\x15unregistered_replicas\x182 \x01(\rR\x14unregisteredReplicas\"\x9b\x01\n" +
+	"\x15unregistered_replicas\x182 \x01(\rR\x14unregisteredReplicas\x12.\n" +
+	"\x13max_cluster_version\x18< \x01(\rR\x11maxClusterVersion\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +
@@ -1765,7 +1830,9 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"voterNodes\"E\n" +
 	"\fDocumentList\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04moreB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\x04more\x18\x02 \x01(\bR\x04more\"7\n" +
+	"\fFinalization\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersionB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_operations_proto_rawDescOnce sync.Once
@@ -1779,7 +1846,7 @@ func file_bivane_wire_v1_operations_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_operations_proto_rawDescData
 }
 
-var file_bivane_wire_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_bivane_wire_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_bivane_wire_v1_operations_proto_goTypes = []any{
 	(*OperatorRequest)(nil),    // 0: bivane.wire.v1.OperatorRequest
 	(*StatusQuery)(nil),        // 1: bivane.wire.v1.StatusQuery
@@ -1797,13 +1864,14 @@ var file_bivane_wire_v1_operations_proto_goTypes = []any{
 	(*SiteStatus)(nil),         // 13: bivane.wire.v1.SiteStatus
 	(*StopDependency)(nil),     // 14: bivane.wire.v1.StopDependency
 	(*DocumentList)(nil),       // 15: bivane.wire.v1.DocumentList
-	(*Node)(nil),               // 16: bivane.wire.v1.Node
+	(*Finalization)(nil),       // 16: bivane.wire.v1.Finalization
+	(*Node)(nil),               // 17: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_operations_proto_depIdxs = []int32{
 	1,  // 0: bivane.wire.v1.OperatorRequest.status:type_name -> bivane.wire.v1.StatusQuery
 	7,  // 1: bivane.wire.v1.OperatorRequest.remove:type_name -> bivane.wire.v1.Target
 	2,  // 2: bivane.wire.v1.StatusQuery.audit:type_name -> bivane.wire.v1.AuditQuery
-	16, // 3: bivane.wire.v1.StatusQuery.relayed_nodes:type_name -> bivane.wire.v1.Node
+	17, // 3: bivane.wire.v1.StatusQuery.relayed_nodes:type_name -> bivane.wire.v1.Node
 	3,  // 4: bivane.wire.v1.AuditQuery.replicas:type_name -> bivane.wire.v1.ShardReplica
 	4,  // 5: bivane.wire.v1.AuditQuery.stores:type_name -> bivane.wire.v1.StoreHistory
 	5,  // 6: bivane.wire.v1.AuditQuery.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
@@ -1841,7 +1909,7 @@ func file_bivane_wire_v1_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_operations_proto_rawDesc), len(file_bivane_wire_v1_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

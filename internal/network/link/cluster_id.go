@@ -46,6 +46,7 @@ func (m *Manager) ClusterID() uint64 { return m.clusterID }
 // peers, each of which must decide from its own seeds.
 func (m *Manager) JoinCluster(clusterID uint64) {
 	m.clusterID = clusterID
+	m.applyClusterVersion()
 	m.localBoot.handleJoin()
 	reason := fmt.Errorf("node %q now belongs to %s", m.env.Self.Name, describeCluster(clusterID))
 	for _, id := range slices.Sorted(maps.Keys(m.connections)) {
@@ -58,6 +59,7 @@ func (m *Manager) JoinCluster(clusterID uint64) {
 // FoundCluster makes this node a member of the cluster that it and its present peers have just created.
 func (m *Manager) FoundCluster(clusterID uint64) {
 	m.clusterID = clusterID
+	m.applyClusterVersion()
 	for _, c := range m.connections {
 		c.predatesCluster = c.kind != kindInquiry
 	}

@@ -65,6 +65,7 @@ func (m *Manager) handleStateChange(changed []*wire.ClusterEntry) {
 			p.boot.applyEntry(entry)
 		}
 	}
+	m.applyClusterVersion()
 	for _, onChange := range m.stateSubscribers {
 		m.deferCallback(func() { onChange(changed) })
 	}

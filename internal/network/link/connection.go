@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -64,6 +65,8 @@ type connection struct {
 
 	kind  connectionKind
 	phase connectionPhase
+	// maxClusterVersion is 0 until the peer's hello has arrived.
+	maxClusterVersion version.Cluster
 	// predatesCluster means that the peer may still be about to learn the ID of the new cluster.
 	predatesCluster                                                   bool
 	isInFlushQueue, needsFrame, needsPing, needsState, needsLazyState bool

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// WireVersion is the version of the protocol between nodes. Other versions are refused.
+// WireVersion is the version of the protocol between nodes. Other versions are refused, so a change that
+// rolls through a running cluster needs a version.Cluster instead.
 const WireVersion = 3
 
 func (m *Manager) buildHello(c *connection) *wire.Hello {
@@ -17,6 +19,7 @@ func (m *Manager) buildHello(c *connection) *wire.Hello {
 		Bulk: c.isBulk(), Rank: c.rank, Dialled: c.address != "", DiskStalled: m.disk.IsStalled(), Recovering: m.self.boot.isRecovering,
 		StateVersion: m.self.boot.stateVersion, StartCount: m.localBoot.bootEntry.Version, Inquiry: c.kind == kindInquiry,
 		DomainPredatesUpgrade: m.joiner.HasUpgradedDomain(), Stopping: m.self.boot.isStopping,
+		MinClusterVersion: uint32(version.MinCluster), MaxClusterVersion: uint32(m.env.GetMaxClusterVersion()),
 	}
 	if p := c.peer; p != nil {
 		hello.ReceiverName = p.node.Name
@@ -81,6 +84,9 @@ func (m *Manager) checkHello(c *connection, hello *wire.Hello) error {
 	if err := m.checkCluster(c, hello); err != nil {
 		return err
 	}
+	if err := m.checkVersionRange(c, hello); err != nil {
+		return err
+	}
 	if err := m.checkSite(hello.Node); err != nil {
 		return err
 	}
@@ -121,8 +127,11 @@ func (m *Manager) recheckPeers() {
 		if !slices.ContainsFunc(p.connections.all, func(c *connection) bool { return c.isEstablished() }) {
 			continue
 		}
-		if err := m.admission(p.node); err != nil {
-			for _, c := range slices.Clone(p.connections.all) {
+		refusal := m.admission(p.node)
+		for _, c := range slices.Clone(p.connections.all) {
+			if refusal != nil {
+				m.refuseConnection(c, refusal)
+			} else if err := m.checkClusterVersion(c); err != nil && c.isEstablished() {
 				m.refuseConnection(c, err)
 			}
 		}

@@ -107,6 +107,9 @@ func (m *Membership) ProposeCluster(clusterID uint64) {
 	m.state.MergeEntries(&wire.ClusterEntry{Key: formatProposalKey(clusterID)})
 }
 
+// RaiseClusterVersion is link.Manager.RaiseClusterVersion.
+func (m *Membership) RaiseClusterVersion(clusterID uint64) { m.links.RaiseClusterVersion(clusterID) }
+
 func (m *Membership) isProposed(clusterID uint64) bool {
 	return m.state.GetEntry(formatProposalKey(clusterID)) != nil
 }

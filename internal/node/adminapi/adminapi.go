@@ -1,5 +1,5 @@
 // Package adminapi serves the fabric-wide endpoints of the admin port: status, document search,
-// draining and removal. The caller authenticates the requests.
+// draining, removal and the end of an upgrade. The caller authenticates the requests.
 package adminapi
 
 import (
@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
@@ -54,6 +55,7 @@ func Register(mux *http.ServeMux, loop *eventloop.Loop, getFabric func() *fabric
 	mux.Handle("GET "+admin.PathLocation, s.newHandler(parseLocate, "id"))
 	mux.Handle("POST "+admin.PathDrain, s.newHandler(parseDrain))
 	mux.Handle("POST "+admin.PathRemove, s.newHandler(parseRemove))
+	mux.Handle("POST "+admin.PathFinalize, s.newHandler(parseFinalize))
 }
 
 func (s *server) newHandler(parse func(*http.Request) (task, *protocol.Error), parameters ...string) http.Handler {
@@ -162,6 +164,14 @@ func parseRemove(r *http.Request) (task, *protocol.Error) {
 	return func(f *fabric.Fabric, reply func(proto.Message, *protocol.Error)) {
 		f.Operations().Remove(target, mode, func(err error) { reply(target, toRefusal(err)) })
 	}, failure
+}
+
+func parseFinalize(*http.Request) (task, *protocol.Error) {
+	return func(f *fabric.Fabric, reply func(proto.Message, *protocol.Error)) {
+		f.Operations().FinalizeUpgrade(func(err error) {
+			reply(&wire.Finalization{ClusterVersion: uint32(version.MaxCluster)}, toRefusal(err))
+		})
+	}, nil
 }
 
 // decodeCommand decodes the body into request, of which target is a field.

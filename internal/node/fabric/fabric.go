@@ -49,7 +49,9 @@ type Config struct {
 	MaxReplicas int
 	// InitialShards restricts the home shards that Initialize creates. It is for simulations.
 	InitialShards []int
-	Observer      Observer
+	// StartsUnfinalized makes Initialize create a cluster that is in the middle of an upgrade. It is for simulations.
+	StartsUnfinalized bool
+	Observer          Observer
 }
 
 // The causes that Observer.OnOwnership reports.
@@ -153,6 +155,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.initializer = &bootstrap.Initializer{
 		Env: env, Overlay: f.overlay, Membership: f.membership, Migrator: f.migrator, Placer: f.placer,
 		Directory: f.directory, ReplicaCount: config.ReplicaCount, ShardIndexes: config.InitialShards,
+		StartsUnfinalized: config.StartsUnfinalized,
 	}
 	f.initializer.Resume()
 	f.directory.FindForgottenReplicas(config.InitialShards)

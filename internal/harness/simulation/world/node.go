@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -34,6 +35,8 @@ type Node struct {
 	CPUTime, LoopCPUTime time.Duration
 	// Uplink limits what the node sends to other sites. Nil is unlimited.
 	Uplink *Uplink
+	// MaxClusterVersion is that of the host.Environment of the next boots.
+	MaxClusterVersion version.Cluster
 
 	world        *World
 	newProgram   func(*host.Environment) Program
@@ -102,7 +105,8 @@ func (n *Node) Start() {
 		Allocate: func(capacityBytes int, done func([]byte)) {
 			clock.AfterFunc(time.Millisecond, func() { done(make([]byte, 0, capacityBytes)) })
 		},
-		Restart: func() { w.AfterFunc(0, b.restartProcess) },
+		Restart:           func() { w.AfterFunc(0, b.restartProcess) },
+		MaxClusterVersion: n.MaxClusterVersion,
 	}
 	n.boot, n.isPoweredOff = b, false
 	b.restartOnDamage(func() {

@@ -1,0 +1,97 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/version"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
+)
+
+func newUnfinalizedScript(t *testing.T) *script {
+	return newScript(t, func(config *clusterConfig) { config.fabric.StartsUnfinalized = true })
+}
+
+func (s *script) installBuild(site string, maxVersion version.Cluster) {
+	s.getNode(site).MaxClusterVersion = maxVersion
+	s.restartNodes(s.getNode(site))
+}
+
+func (s *script) finalizeAt(site string) (err error) {
+	node, isDone := s.getNode(site), false
+	node.Do(func() {
+		testbed.GetFabric(node).Operations().FinalizeUpgrade(func(result error) { err, isDone = result, true })
+	})
+	s.runUntil(func() bool { return isDone })
+	return err
+}
+
+func (s *script) countFinalizedNodes() (count int) {
+	for _, node := range s.Nodes() {
+		if node.IsRunning() && node.Environment().ClusterVersion.IsFinalized() {
+			count++
+		}
+	}
+	return count
+}
+
+func TestNewClusterHasTheNewestVersion(t *testing.T) {
+	s := newScript(t)
+	require.Equal(t, len(s.Nodes()), s.countFinalizedNodes())
+	s.restartOnEmptyDisk(s.getNode("B"))
+	s.healAndVerify()
+	require.Equal(t, len(s.Nodes()), s.countFinalizedNodes())
+}
+
+func TestFinalizationNeedsEveryReachableNodeToBeNew(t *testing.T) {
+	s := newUnfinalizedScript(t)
+	s.installBuild("B", version.MinCluster)
+	s.healAndVerify()
+	require.ErrorContains(t, s.finalizeAt("A"), "upgrade "+s.getNode("B").Self.Name)
+	require.Zero(t, s.countFinalizedNodes())
+
+	s.installBuild("B", version.MaxCluster)
+	s.healAndVerify()
+	require.NoError(t, s.finalizeAt("A"))
+	require.Equal(t, len(s.Nodes()), s.countFinalizedNodes())
+	require.NoError(t, s.finalizeAt("B"), "the command is safe to repeat")
+}
+
+func TestAbsentOldNodeIsRefusedAfterFinalization(t *testing.T) {
+	s := newUnfinalizedScript(t)
+	s.stopSiteCleanly("B")
+	require.ErrorContains(t, s.finalizeAt("A"), "under-replicated")
+	s.runFor(time.Minute)
+	require.NoError(t, s.finalizeAt("A"))
+
+	old := s.getNode("B")
+	old.MaxClusterVersion = version.MinCluster
+	old.Start()
+	s.runUntil(func() bool { return testbed.GetFabric(old).Membership().CheckOwnAdmission() != nil })
+	require.ErrorContains(t, testbed.GetFabric(old).Membership().CheckOwnAdmission(), "supports at most 4")
+	s.writeAt("A")
+
+	s.installBuild("B", version.MaxCluster)
+	s.healAndVerify()
+	require.Equal(t, len(s.Nodes()), s.countFinalizedNodes())
+}
+
+// A node may go back to the older build between the checks of the command and its effect.
+func TestFinalizationEndsTheConnectionsOfAnOldNode(t *testing.T) {
+	s := newUnfinalizedScript(t)
+	s.installBuild("B", version.MinCluster)
+	s.healAndVerify()
+	node := s.getNode("A")
+	node.Do(func() {
+		membership := testbed.GetFabric(node).Membership()
+		membership.RaiseClusterVersion(membership.ClusterID())
+	})
+	s.runFor(10 * time.Second)
+	require.Equal(t, len(s.Nodes())-1, s.countFinalizedNodes())
+	for _, peer := range testbed.GetFabric(s.getNode("B")).Links().Peers() {
+		require.True(t, peer.IsSelf() || !peer.IsConnected(), peer.Node().Name)
+	}
+	s.writeAt("A")
+}

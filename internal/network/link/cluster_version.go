@@ -1,0 +1,56 @@
+package link
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/bivane/fabric/internal/format/version"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// The cluster version is an entry of the cluster state, whose delivery is causal. A node therefore opens its gate before
+// it handles any message from a node that has opened its own. From then on it refuses the nodes that lack the version,
+// so those never receive a message that they would misread.
+
+// formatVersionKey names the cluster, because a node may attempt to create one and then join another that has older nodes.
+func formatVersionKey(clusterID uint64) string { return fmt.Sprintf("version/%016x", clusterID) }
+
+// RaiseClusterVersion gives the cluster with clusterID the newest version that this node supports. It cannot be undone.
+func (m *Manager) RaiseClusterVersion(clusterID uint64) {
+	if maxVersion := m.env.GetMaxClusterVersion(); maxVersion > version.MinCluster {
+		m.state.MergeEntries(&wire.ClusterEntry{Key: formatVersionKey(clusterID), Version: uint64(maxVersion)})
+	}
+}
+
+// applyClusterVersion follows each change of the cluster state or of the cluster ID.
+func (m *Manager) applyClusterVersion() {
+	if m.env.ClusterVersion.IsFinalized() || m.env.GetMaxClusterVersion() < version.MaxCluster ||
+		m.state.GetEntry(formatVersionKey(m.clusterID)) == nil {
+		return
+	}
+	// This precedes the commit of the turn, so no disk has the entry or its consequences in the older format.
+	if m.env.RaiseDiskFormat != nil {
+		m.env.RaiseDiskFormat()
+	}
+	m.env.ClusterVersion.Finalize()
+	m.deferCallback(m.recheckPeers)
+}
+
+// checkClusterVersion refuses the node of c if its build cannot read what this node may send.
+func (m *Manager) checkClusterVersion(c *connection) error {
+	if current := m.env.ClusterVersion.GetCluster(); c.maxClusterVersion < current {
+		return &ExclusionError{Entry: m.state.GetEntry(formatVersionKey(m.clusterID)), Reason: fmt.Sprintf(
+			"the cluster has version %d, but the build of node %q supports at most %d: upgrade that node", current, c.handshake.Node, c.maxClusterVersion)}
+	}
+	return nil
+}
+
+// checkVersionRange refuses a node that has no cluster version in common with this one.
+func (m *Manager) checkVersionRange(c *connection, hello *wire.Hello) error {
+	if own := m.env.GetMaxClusterVersion(); version.Cluster(hello.MinClusterVersion) > own {
+		return fmt.Errorf("node %q needs cluster version %d, but node %q supports at most %d: upgrade through each release in turn",
+			hello.Node.Name, hello.MinClusterVersion, m.env.Self.Name, own)
+	}
+	c.maxClusterVersion = cmp.Or(version.Cluster(hello.MaxClusterVersion), version.MinCluster)
+	return m.checkClusterVersion(c)
+}

@@ -1,0 +1,72 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bivane/fabric/internal/format/version"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/overlay"
+)
+
+// maxNamedNodes bounds the node names in an error.
+const maxNamedNodes = 10
+
+// FinalizeUpgrade raises the cluster version, after which every older node is refused. Repeating it succeeds.
+//
+// Its checks protect only availability. A node that goes back to the older build meanwhile is refused like an absent one.
+func (m *Manager) FinalizeUpgrade(done func(error)) {
+	if err := m.CheckOwnAdmission(); err != nil {
+		done(err)
+		return
+	}
+	if m.Env.ClusterVersion.IsFinalized() {
+		m.spreadClusterVersion(done)
+		return
+	}
+	m.CollectStatus(true, func(status *wire.ClusterStatus) {
+		if err := checkFinalization(status); err != nil {
+			done(err)
+			return
+		}
+		m.Env.Logger.Warn("an operator finalized the upgrade", "cluster_version", version.MaxCluster)
+		m.Links.RaiseClusterVersion(m.Membership.ClusterID())
+		m.spreadClusterVersion(done)
+	})
+}
+
+// checkFinalization needs no list of the absent nodes: if no split is under-replicated, none depends on them.
+func checkFinalization(status *wire.ClusterStatus) error {
+	var oldNames []string
+	for _, node := range status.Nodes {
+		if node.State != StateUnreachable && node.MaxClusterVersion < uint32(version.MaxCluster) {
+			oldNames = append(oldNames, node.Name)
+		}
+	}
+	switch {
+	case status.ClusterId == "" || status.Partial:
+		return errors.New("this node has not joined a cluster yet: repeat the command, or run it at another node")
+	case len(oldNames) > 0:
+		return fmt.Errorf("%d nodes do not support cluster version %d: upgrade %s",
+			len(oldNames), version.MaxCluster, strings.Join(oldNames[:min(len(oldNames), maxNamedNodes)], ", "))
+	case status.UnderReplicatedSplits > 0:
+		return fmt.Errorf("%d splits are under-replicated, and may need a node that is down: start those nodes, or wait for the repair",
+			status.UnderReplicatedSplits)
+	default:
+		return nil
+	}
+}
+
+// spreadClusterVersion returns when every reachable node has the version, because it precedes the query of each.
+func (m *Manager) spreadClusterVersion(done func(error)) {
+	m.Links.State().RunWhenDurable(func() {
+		m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
+			host.RunForEach(slices.Concat(reached, unreachable), func(site *overlay.Site, finish func()) {
+				m.querySite(site, &wire.StatusQuery{WholeSite: true}, func(*wire.SiteStatus) { finish() })
+			}, func() { done(nil) })
+		})
+	})
+}
