@@ -54,6 +54,9 @@ const (
 	TableReplicaState Table = 'm'
 	// TableReplicaData maps a storage ID and a suffix to a log entry or a state machine value.
 	TableReplicaData Table = 'r'
+	// TablePendingUpdates maps an entry's ID to its PendingUpdates, and that ID and an index to a chunk of their bytes.
+	// Release 0.3.0 ignores it.
+	TablePendingUpdates Table = 'y'
 )
 
 // Key returns the key of name in the table, with capacity for an 8-byte suffix.
