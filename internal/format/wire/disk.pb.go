@@ -369,8 +369,11 @@ type DocumentCommand struct {
 	AnonymousCount uint32 `protobuf:"varint,26,opt,name=anonymous_count,json=anonymousCount,proto3" json:"anonymous_count,omitempty"`
 	// Windows that the owner has rebuilt from the edits by which client_retention lowers its expired watermark.
 	RebuiltClients []*ClientHistory `protobuf:"bytes,27,rep,name=rebuilt_clients,json=rebuiltClients,proto3" json:"rebuilt_clients,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, it replaces the document's stored one. Cluster version 4 has neither this field nor the next.
+	YjsCheckpoint *YjsCheckpoint `protobuf:"bytes,30,opt,name=yjs_checkpoint,json=yjsCheckpoint,proto3" json:"yjs_checkpoint,omitempty"`
+	ParkingChange *ParkingChange `protobuf:"bytes,31,opt,name=parking_change,json=parkingChange,proto3" json:"parking_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocumentCommand) Reset() {
@@ -515,6 +518,145 @@ func (x *DocumentCommand) GetRebuiltClients() []*ClientHistory {
 	return nil
 }
 
+func (x *DocumentCommand) GetYjsCheckpoint() *YjsCheckpoint {
+	if x != nil {
+		return x.YjsCheckpoint
+	}
+	return nil
+}
+
+func (x *DocumentCommand) GetParkingChange() *ParkingChange {
+	if x != nil {
+		return x.ParkingChange
+	}
+	return nil
+}
+
+// YjsCheckpoint says which Yjs elements a document has, so that a new owner need not read all of its content.
+type YjsCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// frontier has the elements of the edits up to seq, and of the snapshot at this log index.
+	Seq           uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	SnapshotIndex uint64 `protobuf:"varint,2,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	// An encoded yjs.Frontier.
+	Frontier      []byte `protobuf:"bytes,3,opt,name=frontier,proto3" json:"frontier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *YjsCheckpoint) Reset() {
+	*x = YjsCheckpoint{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *YjsCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*YjsCheckpoint) ProtoMessage() {}
+
+func (x *YjsCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use YjsCheckpoint.ProtoReflect.Descriptor instead.
+func (*YjsCheckpoint) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *YjsCheckpoint) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *YjsCheckpoint) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *YjsCheckpoint) GetFrontier() []byte {
+	if x != nil {
+		return x.Frontier
+	}
+	return nil
+}
+
+// ParkingChange adds parked updates, and then removes others.
+type ParkingChange struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Added            []*ParkedUpdate        `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
+	RemovedClientIds []string               `protobuf:"bytes,2,rep,name=removed_client_ids,json=removedClientIds,proto3" json:"removed_client_ids,omitempty"`
+	// It replaces DocumentState.parked_bytes.
+	ParkedBytes   uint64 `protobuf:"varint,3,opt,name=parked_bytes,json=parkedBytes,proto3" json:"parked_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParkingChange) Reset() {
+	*x = ParkingChange{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParkingChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParkingChange) ProtoMessage() {}
+
+func (x *ParkingChange) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParkingChange.ProtoReflect.Descriptor instead.
+func (*ParkingChange) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ParkingChange) GetAdded() []*ParkedUpdate {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *ParkingChange) GetRemovedClientIds() []string {
+	if x != nil {
+		return x.RemovedClientIds
+	}
+	return nil
+}
+
+func (x *ParkingChange) GetParkedBytes() uint64 {
+	if x != nil {
+		return x.ParkedBytes
+	}
+	return 0
+}
+
 // ClientRetention says what a document still remembers of each client, by the seq of the client's last
 // edit. It is immutable.
 type ClientRetention struct {
@@ -532,7 +674,7 @@ type ClientRetention struct {
 
 func (x *ClientRetention) Reset() {
 	*x = ClientRetention{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +686,7 @@ func (x *ClientRetention) String() string {
 func (*ClientRetention) ProtoMessage() {}
 
 func (x *ClientRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +699,7 @@ func (x *ClientRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientRetention.ProtoReflect.Descriptor instead.
 func (*ClientRetention) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClientRetention) GetTrimmed() *Watermark {
@@ -593,7 +735,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +747,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +760,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Watermark) GetSeq() uint64 {
@@ -654,7 +796,7 @@ type ClientCounts struct {
 
 func (x *ClientCounts) Reset() {
 	*x = ClientCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +808,7 @@ func (x *ClientCounts) String() string {
 func (*ClientCounts) ProtoMessage() {}
 
 func (x *ClientCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +821,7 @@ func (x *ClientCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientCounts.ProtoReflect.Descriptor instead.
 func (*ClientCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClientCounts) GetUntrimmedCount() uint32 {
@@ -729,7 +871,7 @@ type LargeEdit struct {
 
 func (x *LargeEdit) Reset() {
 	*x = LargeEdit{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +883,7 @@ func (x *LargeEdit) String() string {
 func (*LargeEdit) ProtoMessage() {}
 
 func (x *LargeEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +896,7 @@ func (x *LargeEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LargeEdit.ProtoReflect.Descriptor instead.
 func (*LargeEdit) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LargeEdit) GetSeq() uint64 {
@@ -802,13 +944,17 @@ type DocumentState struct {
 	LargeEdits      []*LargeEdit     `protobuf:"bytes,21,rep,name=large_edits,json=largeEdits,proto3" json:"large_edits,omitempty"`
 	ClientRetention *ClientRetention `protobuf:"bytes,25,opt,name=client_retention,json=clientRetention,proto3" json:"client_retention,omitempty"`
 	ClientCounts    *ClientCounts    `protobuf:"bytes,26,opt,name=client_counts,json=clientCounts,proto3" json:"client_counts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The seq of the stored YjsCheckpoint.
+	YjsCheckpointSeq uint64 `protobuf:"varint,30,opt,name=yjs_checkpoint_seq,json=yjsCheckpointSeq,proto3" json:"yjs_checkpoint_seq,omitempty"`
+	// The size of the stored ParkedUpdates. It is 0 only without any.
+	ParkedBytes   uint64 `protobuf:"varint,31,opt,name=parked_bytes,json=parkedBytes,proto3" json:"parked_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocumentState) Reset() {
 	*x = DocumentState{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +966,7 @@ func (x *DocumentState) String() string {
 func (*DocumentState) ProtoMessage() {}
 
 func (x *DocumentState) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +979,7 @@ func (x *DocumentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentState.ProtoReflect.Descriptor instead.
 func (*DocumentState) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DocumentState) GetSeq() uint64 {
@@ -934,6 +1080,20 @@ func (x *DocumentState) GetClientCounts() *ClientCounts {
 	return nil
 }
 
+func (x *DocumentState) GetYjsCheckpointSeq() uint64 {
+	if x != nil {
+		return x.YjsCheckpointSeq
+	}
+	return 0
+}
+
+func (x *DocumentState) GetParkedBytes() uint64 {
+	if x != nil {
+		return x.ParkedBytes
+	}
+	return 0
+}
+
 // FenceCounts holds the count that an attempt of each kind must carry (I11). It is immutable. Appends
 // have their own, so that the fence of a snapshot or a move delays no edit.
 type FenceCounts struct {
@@ -946,7 +1106,7 @@ type FenceCounts struct {
 
 func (x *FenceCounts) Reset() {
 	*x = FenceCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1118,7 @@ func (x *FenceCounts) String() string {
 func (*FenceCounts) ProtoMessage() {}
 
 func (x *FenceCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1131,7 @@ func (x *FenceCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceCounts.ProtoReflect.Descriptor instead.
 func (*FenceCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{9}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FenceCounts) GetAppends() uint64 {
@@ -999,7 +1159,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1171,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1184,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{10}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -1064,7 +1224,7 @@ type ClientWindow struct {
 
 func (x *ClientWindow) Reset() {
 	*x = ClientWindow{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1236,7 @@ func (x *ClientWindow) String() string {
 func (*ClientWindow) ProtoMessage() {}
 
 func (x *ClientWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1249,7 @@ func (x *ClientWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWindow.ProtoReflect.Descriptor instead.
 func (*ClientWindow) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{11}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClientWindow) GetLastClientSeq() uint64 {
@@ -1158,7 +1318,7 @@ type InitialShards struct {
 
 func (x *InitialShards) Reset() {
 	*x = InitialShards{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1330,7 @@ func (x *InitialShards) String() string {
 func (*InitialShards) ProtoMessage() {}
 
 func (x *InitialShards) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1343,7 @@ func (x *InitialShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialShards.ProtoReflect.Descriptor instead.
 func (*InitialShards) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InitialShards) GetShards() []*KeyedRecord {
@@ -1209,7 +1369,7 @@ type RetainedCopy struct {
 
 func (x *RetainedCopy) Reset() {
 	*x = RetainedCopy{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1381,7 @@ func (x *RetainedCopy) String() string {
 func (*RetainedCopy) ProtoMessage() {}
 
 func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1394,7 @@ func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedCopy.ProtoReflect.Descriptor instead.
 func (*RetainedCopy) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{13}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetainedCopy) GetStorageId() uint64 {
@@ -1317,7 +1477,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\tCleanStop\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"\xea\x05\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\xf6\x06\n" +
 	"\x0fDocumentCommand\x12!\n" +
 	"\fprevious_seq\x18\x01 \x01(\x04R\vpreviousSeq\x12*\n" +
 	"\x05edits\x18\x02 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x124\n" +
@@ -1337,7 +1497,17 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0eexpirable_mask\x18\x06 \x01(\fR\rexpirableMask\x12J\n" +
 	"\x10client_retention\x18\x19 \x01(\v2\x1f.bivane.disk.v1.ClientRetentionR\x0fclientRetention\x12'\n" +
 	"\x0fanonymous_count\x18\x1a \x01(\rR\x0eanonymousCount\x12F\n" +
-	"\x0frebuilt_clients\x18\x1b \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\x0erebuiltClients\"\xc1\x01\n" +
+	"\x0frebuilt_clients\x18\x1b \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\x0erebuiltClients\x12D\n" +
+	"\x0eyjs_checkpoint\x18\x1e \x01(\v2\x1d.bivane.disk.v1.YjsCheckpointR\ryjsCheckpoint\x12D\n" +
+	"\x0eparking_change\x18\x1f \x01(\v2\x1d.bivane.disk.v1.ParkingChangeR\rparkingChange\"d\n" +
+	"\rYjsCheckpoint\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
+	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\x12\x1a\n" +
+	"\bfrontier\x18\x03 \x01(\fR\bfrontier\"\x94\x01\n" +
+	"\rParkingChange\x122\n" +
+	"\x05added\x18\x01 \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\x05added\x12,\n" +
+	"\x12removed_client_ids\x18\x02 \x03(\tR\x10removedClientIds\x12!\n" +
+	"\fparked_bytes\x18\x03 \x01(\x04R\vparkedBytes\"\xc1\x01\n" +
 	"\x0fClientRetention\x123\n" +
 	"\atrimmed\x18\x01 \x01(\v2\x19.bivane.disk.v1.WatermarkR\atrimmed\x123\n" +
 	"\aexpired\x18\x02 \x01(\v2\x19.bivane.disk.v1.WatermarkR\aexpired\x12D\n" +
@@ -1356,7 +1526,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12!\n" +
 	"\fpart_indexes\x18\x02 \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x90\x05\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xe1\x05\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -1373,7 +1543,9 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\vlarge_edits\x18\x15 \x03(\v2\x19.bivane.disk.v1.LargeEditR\n" +
 	"largeEdits\x12J\n" +
 	"\x10client_retention\x18\x19 \x01(\v2\x1f.bivane.disk.v1.ClientRetentionR\x0fclientRetention\x12A\n" +
-	"\rclient_counts\x18\x1a \x01(\v2\x1c.bivane.disk.v1.ClientCountsR\fclientCountsJ\x04\b\x06\x10\a\"?\n" +
+	"\rclient_counts\x18\x1a \x01(\v2\x1c.bivane.disk.v1.ClientCountsR\fclientCounts\x12,\n" +
+	"\x12yjs_checkpoint_seq\x18\x1e \x01(\x04R\x10yjsCheckpointSeq\x12!\n" +
+	"\fparked_bytes\x18\x1f \x01(\x04R\vparkedBytesJ\x04\b\x06\x10\a\"?\n" +
 	"\vFenceCounts\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\x04R\x06others\"A\n" +
@@ -1419,53 +1591,59 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 	return file_bivane_disk_v1_disk_proto_rawDescData
 }
 
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: bivane.disk.v1.ReplicaState
 	(*ClosedTerm)(nil),      // 1: bivane.disk.v1.ClosedTerm
 	(*CleanStop)(nil),       // 2: bivane.disk.v1.CleanStop
 	(*DocumentCommand)(nil), // 3: bivane.disk.v1.DocumentCommand
-	(*ClientRetention)(nil), // 4: bivane.disk.v1.ClientRetention
-	(*Watermark)(nil),       // 5: bivane.disk.v1.Watermark
-	(*ClientCounts)(nil),    // 6: bivane.disk.v1.ClientCounts
-	(*LargeEdit)(nil),       // 7: bivane.disk.v1.LargeEdit
-	(*DocumentState)(nil),   // 8: bivane.disk.v1.DocumentState
-	(*FenceCounts)(nil),     // 9: bivane.disk.v1.FenceCounts
-	(*EpochStart)(nil),      // 10: bivane.disk.v1.EpochStart
-	(*ClientWindow)(nil),    // 11: bivane.disk.v1.ClientWindow
-	(*InitialShards)(nil),   // 12: bivane.disk.v1.InitialShards
-	(*RetainedCopy)(nil),    // 13: bivane.disk.v1.RetainedCopy
-	(*Record)(nil),          // 14: bivane.wire.v1.Record
-	(*Edit)(nil),            // 15: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 16: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 17: bivane.wire.v1.Restore
-	(*ClientHistory)(nil),   // 18: bivane.wire.v1.ClientHistory
-	(*KeyedRecord)(nil),     // 19: bivane.wire.v1.KeyedRecord
+	(*YjsCheckpoint)(nil),   // 4: bivane.disk.v1.YjsCheckpoint
+	(*ParkingChange)(nil),   // 5: bivane.disk.v1.ParkingChange
+	(*ClientRetention)(nil), // 6: bivane.disk.v1.ClientRetention
+	(*Watermark)(nil),       // 7: bivane.disk.v1.Watermark
+	(*ClientCounts)(nil),    // 8: bivane.disk.v1.ClientCounts
+	(*LargeEdit)(nil),       // 9: bivane.disk.v1.LargeEdit
+	(*DocumentState)(nil),   // 10: bivane.disk.v1.DocumentState
+	(*FenceCounts)(nil),     // 11: bivane.disk.v1.FenceCounts
+	(*EpochStart)(nil),      // 12: bivane.disk.v1.EpochStart
+	(*ClientWindow)(nil),    // 13: bivane.disk.v1.ClientWindow
+	(*InitialShards)(nil),   // 14: bivane.disk.v1.InitialShards
+	(*RetainedCopy)(nil),    // 15: bivane.disk.v1.RetainedCopy
+	(*Record)(nil),          // 16: bivane.wire.v1.Record
+	(*Edit)(nil),            // 17: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 18: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 19: bivane.wire.v1.Restore
+	(*ClientHistory)(nil),   // 20: bivane.wire.v1.ClientHistory
+	(*ParkedUpdate)(nil),    // 21: bivane.wire.v1.ParkedUpdate
+	(*KeyedRecord)(nil),     // 22: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	14, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	16, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
 	1,  // 1: bivane.disk.v1.ReplicaState.closed_term:type_name -> bivane.disk.v1.ClosedTerm
-	15, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	16, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
-	9,  // 4: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	17, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
-	7,  // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
-	4,  // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	18, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
-	5,  // 9: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
-	5,  // 10: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
-	5,  // 11: bivane.disk.v1.ClientRetention.expired_requests:type_name -> bivane.disk.v1.Watermark
-	9,  // 12: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	17, // 13: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
-	7,  // 14: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
-	4,  // 15: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	6,  // 16: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
-	19, // 17: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	18, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	11, // 4: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	19, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	9,  // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
+	6,  // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	20, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
+	4,  // 9: bivane.disk.v1.DocumentCommand.yjs_checkpoint:type_name -> bivane.disk.v1.YjsCheckpoint
+	5,  // 10: bivane.disk.v1.DocumentCommand.parking_change:type_name -> bivane.disk.v1.ParkingChange
+	21, // 11: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
+	7,  // 12: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
+	7,  // 13: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
+	7,  // 14: bivane.disk.v1.ClientRetention.expired_requests:type_name -> bivane.disk.v1.Watermark
+	11, // 15: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	19, // 16: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	9,  // 17: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
+	6,  // 18: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	8,  // 19: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
+	22, // 20: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_bivane_disk_v1_disk_proto_init() }
@@ -1475,14 +1653,14 @@ func file_bivane_disk_v1_disk_proto_init() {
 	}
 	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_request_proto_init()
-	file_bivane_disk_v1_disk_proto_msgTypes[11].OneofWrappers = []any{}
+	file_bivane_disk_v1_disk_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

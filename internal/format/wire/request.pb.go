@@ -106,11 +106,12 @@ const (
 	ErrorCode_ERROR_CODE_INVALID_REQUEST       ErrorCode = 16
 	ErrorCode_ERROR_CODE_MOVE_REFUSED          ErrorCode = 17
 	// Terminal for the attempt. The gateway absorbs it, and sends the request with Response.fence_count.
-	ErrorCode_ERROR_CODE_FENCED             ErrorCode = 18
-	ErrorCode_ERROR_CODE_HISTORY_CHANGED    ErrorCode = 30
-	ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN    ErrorCode = 31
-	ErrorCode_ERROR_CODE_CLIENT_EXPIRED     ErrorCode = 32
-	ErrorCode_ERROR_CODE_INVALID_YJS_UPDATE ErrorCode = 40
+	ErrorCode_ERROR_CODE_FENCED                 ErrorCode = 18
+	ErrorCode_ERROR_CODE_HISTORY_CHANGED        ErrorCode = 30
+	ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN        ErrorCode = 31
+	ErrorCode_ERROR_CODE_CLIENT_EXPIRED         ErrorCode = 32
+	ErrorCode_ERROR_CODE_INVALID_YJS_UPDATE     ErrorCode = 40
+	ErrorCode_ERROR_CODE_MISSING_YJS_DEPENDENCY ErrorCode = 41
 )
 
 // Enum value maps for ErrorCode.
@@ -139,31 +140,33 @@ var (
 		31: "ERROR_CODE_CLIENT_ID_TAKEN",
 		32: "ERROR_CODE_CLIENT_EXPIRED",
 		40: "ERROR_CODE_INVALID_YJS_UPDATE",
+		41: "ERROR_CODE_MISSING_YJS_DEPENDENCY",
 	}
 	ErrorCode_value = map[string]int32{
-		"ERROR_CODE_UNSPECIFIED":           0,
-		"ERROR_CODE_REDIRECT":              1,
-		"ERROR_CODE_UNAVAILABLE":           2,
-		"ERROR_CODE_OVERLOADED":            3,
-		"ERROR_CODE_SITE_ISOLATED":         4,
-		"ERROR_CODE_RECOVERY_BLOCKED":      5,
-		"ERROR_CODE_NOT_INITIALIZED":       6,
-		"ERROR_CODE_NOT_FOUND":             7,
-		"ERROR_CODE_DELETED":               8,
-		"ERROR_CODE_CLIENT_SEQ_GAP":        9,
-		"ERROR_CODE_CLIENT_SEQ_REUSED":     10,
-		"ERROR_CODE_ALREADY_APPLIED":       11,
-		"ERROR_CODE_EXPECTED_SEQ_MISMATCH": 12,
-		"ERROR_CODE_SNAPSHOT_BEYOND_END":   13,
-		"ERROR_CODE_EDIT_TOO_LARGE":        14,
-		"ERROR_CODE_DOCUMENT_TOO_LARGE":    15,
-		"ERROR_CODE_INVALID_REQUEST":       16,
-		"ERROR_CODE_MOVE_REFUSED":          17,
-		"ERROR_CODE_FENCED":                18,
-		"ERROR_CODE_HISTORY_CHANGED":       30,
-		"ERROR_CODE_CLIENT_ID_TAKEN":       31,
-		"ERROR_CODE_CLIENT_EXPIRED":        32,
-		"ERROR_CODE_INVALID_YJS_UPDATE":    40,
+		"ERROR_CODE_UNSPECIFIED":            0,
+		"ERROR_CODE_REDIRECT":               1,
+		"ERROR_CODE_UNAVAILABLE":            2,
+		"ERROR_CODE_OVERLOADED":             3,
+		"ERROR_CODE_SITE_ISOLATED":          4,
+		"ERROR_CODE_RECOVERY_BLOCKED":       5,
+		"ERROR_CODE_NOT_INITIALIZED":        6,
+		"ERROR_CODE_NOT_FOUND":              7,
+		"ERROR_CODE_DELETED":                8,
+		"ERROR_CODE_CLIENT_SEQ_GAP":         9,
+		"ERROR_CODE_CLIENT_SEQ_REUSED":      10,
+		"ERROR_CODE_ALREADY_APPLIED":        11,
+		"ERROR_CODE_EXPECTED_SEQ_MISMATCH":  12,
+		"ERROR_CODE_SNAPSHOT_BEYOND_END":    13,
+		"ERROR_CODE_EDIT_TOO_LARGE":         14,
+		"ERROR_CODE_DOCUMENT_TOO_LARGE":     15,
+		"ERROR_CODE_INVALID_REQUEST":        16,
+		"ERROR_CODE_MOVE_REFUSED":           17,
+		"ERROR_CODE_FENCED":                 18,
+		"ERROR_CODE_HISTORY_CHANGED":        30,
+		"ERROR_CODE_CLIENT_ID_TAKEN":        31,
+		"ERROR_CODE_CLIENT_EXPIRED":         32,
+		"ERROR_CODE_INVALID_YJS_UPDATE":     40,
+		"ERROR_CODE_MISSING_YJS_DEPENDENCY": 41,
 	}
 )
 
@@ -747,6 +750,9 @@ type Append struct {
 	ElapsedMs uint32 `protobuf:"varint,24,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// Set if the only edit is what an application's snapshot adds to a Yjs document.
 	SnapshotGuard *SnapshotGuard `protobuf:"bytes,30,opt,name=snapshot_guard,json=snapshotGuard,proto3" json:"snapshot_guard,omitempty"`
+	// If set, the only edit is a Yjs update with client_seq 1. If it lacks a dependency, the owner parks it
+	// instead of appending it. Cluster version 4 ignores this field.
+	Parking       *Parking `protobuf:"bytes,40,opt,name=parking,proto3" json:"parking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +906,129 @@ func (x *Append) GetSnapshotGuard() *SnapshotGuard {
 	return nil
 }
 
+func (x *Append) GetParking() *Parking {
+	if x != nil {
+		return x.Parking
+	}
+	return nil
+}
+
+// Parking has the conditions for the release of a parked update, beyond the dependencies that it encodes.
+type Parking struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded Yjs state vector, or empty. The document must have these elements once it has the update.
+	RequiredStateVector []byte `protobuf:"bytes,1,opt,name=required_state_vector,json=requiredStateVector,proto3" json:"required_state_vector,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Parking) Reset() {
+	*x = Parking{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parking) ProtoMessage() {}
+
+func (x *Parking) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parking.ProtoReflect.Descriptor instead.
+func (*Parking) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Parking) GetRequiredStateVector() []byte {
+	if x != nil {
+		return x.RequiredStateVector
+	}
+	return nil
+}
+
+// ParkedUpdate is a Yjs update that a document keeps, unseen by readers, until it has the update's dependencies.
+// It then becomes the edit with client_seq 1 of client_id.
+type ParkedUpdate struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ClientId            string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	Subject             string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Data                []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	RequiredStateVector []byte                 `protobuf:"bytes,4,opt,name=required_state_vector,json=requiredStateVector,proto3" json:"required_state_vector,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ParkedUpdate) Reset() {
+	*x = ParkedUpdate{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParkedUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParkedUpdate) ProtoMessage() {}
+
+func (x *ParkedUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParkedUpdate.ProtoReflect.Descriptor instead.
+func (*ParkedUpdate) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ParkedUpdate) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *ParkedUpdate) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *ParkedUpdate) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ParkedUpdate) GetRequiredStateVector() []byte {
+	if x != nil {
+		return x.RequiredStateVector
+	}
+	return nil
+}
+
 // SnapshotGuard describes the snapshot that follows an Append. The owner refuses the edit with
 // EXPECTED_SEQ_MISMATCH if that is fenced or obsolete, and with DOCUMENT_TOO_LARGE if it would not fit.
 type SnapshotGuard struct {
@@ -918,7 +1047,7 @@ type SnapshotGuard struct {
 
 func (x *SnapshotGuard) Reset() {
 	*x = SnapshotGuard{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1059,7 @@ func (x *SnapshotGuard) String() string {
 func (*SnapshotGuard) ProtoMessage() {}
 
 func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1072,7 @@ func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotGuard.ProtoReflect.Descriptor instead.
 func (*SnapshotGuard) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotGuard) GetSeq() uint64 {
@@ -992,7 +1121,7 @@ type CompactedSize struct {
 
 func (x *CompactedSize) Reset() {
 	*x = CompactedSize{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1133,7 @@ func (x *CompactedSize) String() string {
 func (*CompactedSize) ProtoMessage() {}
 
 func (x *CompactedSize) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1146,7 @@ func (x *CompactedSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactedSize.ProtoReflect.Descriptor instead.
 func (*CompactedSize) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CompactedSize) GetSeq() uint64 {
@@ -1065,7 +1194,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1206,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1219,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -1189,7 +1318,7 @@ type CachedContent struct {
 
 func (x *CachedContent) Reset() {
 	*x = CachedContent{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1330,7 @@ func (x *CachedContent) String() string {
 func (*CachedContent) ProtoMessage() {}
 
 func (x *CachedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1343,7 @@ func (x *CachedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedContent.ProtoReflect.Descriptor instead.
 func (*CachedContent) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CachedContent) GetHistoryId() uint64 {
@@ -1270,7 +1399,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1411,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1424,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fragment) GetOffset() uint64 {
@@ -1335,7 +1464,7 @@ type ContentChunk struct {
 
 func (x *ContentChunk) Reset() {
 	*x = ContentChunk{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1476,7 @@ func (x *ContentChunk) String() string {
 func (*ContentChunk) ProtoMessage() {}
 
 func (x *ContentChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1489,7 @@ func (x *ContentChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChunk.ProtoReflect.Descriptor instead.
 func (*ContentChunk) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ContentChunk) GetTransferId() uint64 {
@@ -1436,7 +1565,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1577,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1590,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -1513,7 +1642,7 @@ type SnapshotBase struct {
 
 func (x *SnapshotBase) Reset() {
 	*x = SnapshotBase{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1654,7 @@ func (x *SnapshotBase) String() string {
 func (*SnapshotBase) ProtoMessage() {}
 
 func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1667,7 @@ func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBase.ProtoReflect.Descriptor instead.
 func (*SnapshotBase) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotBase) GetSeq() uint64 {
@@ -1567,7 +1696,7 @@ type CompactionSource struct {
 
 func (x *CompactionSource) Reset() {
 	*x = CompactionSource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1708,7 @@ func (x *CompactionSource) String() string {
 func (*CompactionSource) ProtoMessage() {}
 
 func (x *CompactionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1721,7 @@ func (x *CompactionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
 func (*CompactionSource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompactionSource) GetSnapshotIndex() uint64 {
@@ -1620,7 +1749,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1761,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1774,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Create) GetCompletesId() bool {
@@ -1664,7 +1793,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1805,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1818,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 // Locate returns the location record, confirmed by the owner.
@@ -1701,7 +1830,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1842,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1855,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 // Move moves the document to a site on an operator's command.
@@ -1739,7 +1868,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1880,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1893,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Move) GetSite() string {
@@ -1785,7 +1914,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1926,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1939,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Relocate) GetReplicaId() uint64 {
@@ -1846,7 +1975,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1987,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2000,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -1919,7 +2048,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2060,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2073,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -1966,7 +2095,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2107,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2120,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -2017,7 +2146,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2158,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2171,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -2097,7 +2226,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2238,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2251,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -2145,7 +2274,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2286,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2299,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -2211,7 +2340,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2352,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2365,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -2276,7 +2405,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2417,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2430,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -2366,13 +2495,15 @@ type DocumentPart struct {
 	ExpiredSeq uint64 `protobuf:"varint,21,opt,name=expired_seq,json=expiredSeq,proto3" json:"expired_seq,omitempty"`
 	// It takes the role of expired_seq for the client IDs that a gateway generates for one request.
 	ExpiredRequestSeq uint64 `protobuf:"varint,22,opt,name=expired_request_seq,json=expiredRequestSeq,proto3" json:"expired_request_seq,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// They follow the edits, in a part of their own. Those that the edits include have no effect.
+	ParkedUpdates []*ParkedUpdate `protobuf:"bytes,23,rep,name=parked_updates,json=parkedUpdates,proto3" json:"parked_updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2515,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2528,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -2442,6 +2573,13 @@ func (x *DocumentPart) GetExpiredRequestSeq() uint64 {
 	return 0
 }
 
+func (x *DocumentPart) GetParkedUpdates() []*ParkedUpdate {
+	if x != nil {
+		return x.ParkedUpdates
+	}
+	return nil
+}
+
 // Restore writes one part into a document that had no edits, and creates it if needed. From the first
 // part until the last, the document serves no client.
 type Restore struct {
@@ -2459,7 +2597,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2609,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2622,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -2574,13 +2712,17 @@ type Response struct {
 	NextBackup *Backup `protobuf:"bytes,65,opt,name=next_backup,json=nextBackup,proto3" json:"next_backup,omitempty"`
 	// For Restore: the part was written already, and another run wrote the document's latest part.
 	IsPartRepeated bool `protobuf:"varint,59,opt,name=is_part_repeated,json=isPartRepeated,proto3" json:"is_part_repeated,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For Append with parking: the update is parked, and has no ack.
+	IsParked bool `protobuf:"varint,70,opt,name=is_parked,json=isParked,proto3" json:"is_parked,omitempty"`
+	// For Backup, with the last windows.
+	ParkedUpdates []*ParkedUpdate `protobuf:"bytes,71,rep,name=parked_updates,json=parkedUpdates,proto3" json:"parked_updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2734,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2747,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Response) GetError() *Error {
@@ -2790,6 +2932,20 @@ func (x *Response) GetIsPartRepeated() bool {
 	return false
 }
 
+func (x *Response) GetIsParked() bool {
+	if x != nil {
+		return x.IsParked
+	}
+	return false
+}
+
+func (x *Response) GetParkedUpdates() []*ParkedUpdate {
+	if x != nil {
+		return x.ParkedUpdates
+	}
+	return nil
+}
+
 // Ack acknowledges count consecutive edits with consecutive seqs.
 type Ack struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2806,7 +2962,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2974,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2987,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -2890,7 +3046,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3058,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3071,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -2981,7 +3137,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3149,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3162,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -3105,7 +3261,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3273,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3286,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -3202,7 +3358,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3370,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3383,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -3325,7 +3481,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3493,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3506,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -3429,7 +3585,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3597,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3610,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -3552,7 +3708,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0eorigin_boot_id\x18\x02 \x01(\x06R\foriginBootId\x121\n" +
 	"\arequest\x18\x03 \x01(\v2\x17.bivane.wire.v1.RequestR\arequest\x12 \n" +
 	"\fis_for_owner\x18\x04 \x01(\bR\n" +
-	"isForOwner\"\xad\x05\n" +
+	"isForOwner\"\xe0\x05\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -3571,10 +3727,18 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\fis_anonymous\x18\x17 \x01(\bR\visAnonymous\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x18 \x01(\rR\telapsedMs\x12D\n" +
-	"\x0esnapshot_guard\x18\x1e \x01(\v2\x1d.bivane.wire.v1.SnapshotGuardR\rsnapshotGuardB\x0f\n" +
+	"\x0esnapshot_guard\x18\x1e \x01(\v2\x1d.bivane.wire.v1.SnapshotGuardR\rsnapshotGuard\x121\n" +
+	"\aparking\x18( \x01(\v2\x17.bivane.wire.v1.ParkingR\aparkingB\x0f\n" +
 	"\r_expected_seqB\f\n" +
 	"\n" +
-	"_known_seq\"\xd6\x01\n" +
+	"_known_seq\"=\n" +
+	"\aParking\x122\n" +
+	"\x15required_state_vector\x18\x01 \x01(\fR\x13requiredStateVector\"\x8d\x01\n" +
+	"\fParkedUpdate\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x122\n" +
+	"\x15required_state_vector\x18\x04 \x01(\fR\x13requiredStateVector\"\xd6\x01\n" +
 	"\rSnapshotGuard\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -3686,7 +3850,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\asubject\x18\x05 \x01(\tR\asubject\x12!\n" +
 	"\fis_expirable\x18\x06 \x01(\bR\visExpirable\x12/\n" +
 	"\x11shared_client_seq\x18\a \x01(\x04H\x00R\x0fsharedClientSeq\x88\x01\x01B\x14\n" +
-	"\x12_shared_client_seq\"\x90\x02\n" +
+	"\x12_shared_client_seq\"\xd5\x02\n" +
 	"\fDocumentPart\x127\n" +
 	"\aclients\x18\x01 \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\aclients\x124\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x18.bivane.wire.v1.SnapshotR\bsnapshot\x12*\n" +
@@ -3694,7 +3858,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x05flags\x18\x14 \x01(\rR\x05flags\x12\x1f\n" +
 	"\vexpired_seq\x18\x15 \x01(\x04R\n" +
 	"expiredSeq\x12.\n" +
-	"\x13expired_request_seq\x18\x16 \x01(\x04R\x11expiredRequestSeq\"\xaf\x01\n" +
+	"\x13expired_request_seq\x18\x16 \x01(\x04R\x11expiredRequestSeq\x12C\n" +
+	"\x0eparked_updates\x18\x17 \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\"\xaf\x01\n" +
 	"\aRestore\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x1d\n" +
@@ -3703,7 +3868,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\xb6\b\n" +
+	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\x98\t\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -3741,7 +3906,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x13expired_request_seq\x18: \x01(\x04R\x11expiredRequestSeq\x127\n" +
 	"\vnext_backup\x18A \x01(\v2\x16.bivane.wire.v1.BackupR\n" +
 	"nextBackup\x12(\n" +
-	"\x10is_part_repeated\x18; \x01(\bR\x0eisPartRepeated\"\xa0\x01\n" +
+	"\x10is_part_repeated\x18; \x01(\bR\x0eisPartRepeated\x12\x1b\n" +
+	"\tis_parked\x18F \x01(\bR\bisParked\x12C\n" +
+	"\x0eparked_updates\x18G \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\"\xa0\x01\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
@@ -3816,7 +3983,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +
 	"\x1aDOCUMENT_FLAG_KEEP_DELETED\x10\x02\x12\x1c\n" +
-	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xcb\x05\n" +
+	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xf2\x05\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +
@@ -3841,7 +4008,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x1aERROR_CODE_HISTORY_CHANGED\x10\x1e\x12\x1e\n" +
 	"\x1aERROR_CODE_CLIENT_ID_TAKEN\x10\x1f\x12\x1d\n" +
 	"\x19ERROR_CODE_CLIENT_EXPIRED\x10 \x12!\n" +
-	"\x1dERROR_CODE_INVALID_YJS_UPDATE\x10(*7\n" +
+	"\x1dERROR_CODE_INVALID_YJS_UPDATE\x10(\x12%\n" +
+	"!ERROR_CODE_MISSING_YJS_DEPENDENCY\x10)*7\n" +
 	"\x04Tier\x12\x10\n" +
 	"\fTIER_GATEWAY\x10\x00\x12\r\n" +
 	"\tTIER_SITE\x10\x01\x12\x0e\n" +
@@ -3861,7 +4029,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),          // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),             // 1: bivane.wire.v1.ErrorCode
@@ -3869,102 +4037,107 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*Request)(nil),            // 3: bivane.wire.v1.Request
 	(*EarlyRead)(nil),          // 4: bivane.wire.v1.EarlyRead
 	(*Append)(nil),             // 5: bivane.wire.v1.Append
-	(*SnapshotGuard)(nil),      // 6: bivane.wire.v1.SnapshotGuard
-	(*CompactedSize)(nil),      // 7: bivane.wire.v1.CompactedSize
-	(*Read)(nil),               // 8: bivane.wire.v1.Read
-	(*CachedContent)(nil),      // 9: bivane.wire.v1.CachedContent
-	(*Fragment)(nil),           // 10: bivane.wire.v1.Fragment
-	(*ContentChunk)(nil),       // 11: bivane.wire.v1.ContentChunk
-	(*Snapshot)(nil),           // 12: bivane.wire.v1.Snapshot
-	(*SnapshotBase)(nil),       // 13: bivane.wire.v1.SnapshotBase
-	(*CompactionSource)(nil),   // 14: bivane.wire.v1.CompactionSource
-	(*Create)(nil),             // 15: bivane.wire.v1.Create
-	(*Delete)(nil),             // 16: bivane.wire.v1.Delete
-	(*Locate)(nil),             // 17: bivane.wire.v1.Locate
-	(*Move)(nil),               // 18: bivane.wire.v1.Move
-	(*Relocate)(nil),           // 19: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),       // 20: bivane.wire.v1.ShardCommand
-	(*ShardRead)(nil),          // 21: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),     // 22: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil), // 23: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),          // 24: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),       // 25: bivane.wire.v1.ShardListing
-	(*Backup)(nil),             // 26: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),      // 27: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),       // 28: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),            // 29: bivane.wire.v1.Restore
-	(*Response)(nil),           // 30: bivane.wire.v1.Response
-	(*Ack)(nil),                // 31: bivane.wire.v1.Ack
-	(*Edit)(nil),               // 32: bivane.wire.v1.Edit
-	(*Page)(nil),               // 33: bivane.wire.v1.Page
-	(*Location)(nil),           // 34: bivane.wire.v1.Location
-	(*Error)(nil),              // 35: bivane.wire.v1.Error
-	(*Interest)(nil),           // 36: bivane.wire.v1.Interest
-	(*Delivery)(nil),           // 37: bivane.wire.v1.Delivery
-	(*Node)(nil),               // 38: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),        // 39: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),             // 40: bivane.wire.v1.Record
+	(*Parking)(nil),            // 6: bivane.wire.v1.Parking
+	(*ParkedUpdate)(nil),       // 7: bivane.wire.v1.ParkedUpdate
+	(*SnapshotGuard)(nil),      // 8: bivane.wire.v1.SnapshotGuard
+	(*CompactedSize)(nil),      // 9: bivane.wire.v1.CompactedSize
+	(*Read)(nil),               // 10: bivane.wire.v1.Read
+	(*CachedContent)(nil),      // 11: bivane.wire.v1.CachedContent
+	(*Fragment)(nil),           // 12: bivane.wire.v1.Fragment
+	(*ContentChunk)(nil),       // 13: bivane.wire.v1.ContentChunk
+	(*Snapshot)(nil),           // 14: bivane.wire.v1.Snapshot
+	(*SnapshotBase)(nil),       // 15: bivane.wire.v1.SnapshotBase
+	(*CompactionSource)(nil),   // 16: bivane.wire.v1.CompactionSource
+	(*Create)(nil),             // 17: bivane.wire.v1.Create
+	(*Delete)(nil),             // 18: bivane.wire.v1.Delete
+	(*Locate)(nil),             // 19: bivane.wire.v1.Locate
+	(*Move)(nil),               // 20: bivane.wire.v1.Move
+	(*Relocate)(nil),           // 21: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),       // 22: bivane.wire.v1.ShardCommand
+	(*ShardRead)(nil),          // 23: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),     // 24: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil), // 25: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),          // 26: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),       // 27: bivane.wire.v1.ShardListing
+	(*Backup)(nil),             // 28: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),      // 29: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),       // 30: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),            // 31: bivane.wire.v1.Restore
+	(*Response)(nil),           // 32: bivane.wire.v1.Response
+	(*Ack)(nil),                // 33: bivane.wire.v1.Ack
+	(*Edit)(nil),               // 34: bivane.wire.v1.Edit
+	(*Page)(nil),               // 35: bivane.wire.v1.Page
+	(*Location)(nil),           // 36: bivane.wire.v1.Location
+	(*Error)(nil),              // 37: bivane.wire.v1.Error
+	(*Interest)(nil),           // 38: bivane.wire.v1.Interest
+	(*Delivery)(nil),           // 39: bivane.wire.v1.Delivery
+	(*Node)(nil),               // 40: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),        // 41: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),             // 42: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
-	8,  // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
-	12, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	15, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	16, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	17, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	18, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	20, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	21, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	22, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	24, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	29, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	19, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	10, // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
+	14, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
+	17, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	18, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	19, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	20, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	22, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	23, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	24, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	26, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	31, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	21, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
 	3,  // 13: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
-	7,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	6,  // 15: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
-	13, // 16: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	36, // 17: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	9,  // 18: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	26, // 19: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	33, // 20: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	10, // 21: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	35, // 22: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	14, // 23: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	13, // 24: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	38, // 25: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	39, // 26: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	39, // 27: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	39, // 28: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	40, // 29: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	23, // 30: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	39, // 31: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	27, // 32: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	12, // 33: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	32, // 34: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	28, // 35: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	35, // 36: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	40, // 37: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	31, // 38: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	33, // 39: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	34, // 40: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	40, // 41: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	10, // 42: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	25, // 43: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	27, // 44: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	26, // 45: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	12, // 46: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	32, // 47: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	40, // 48: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 49: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 50: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 51: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	33, // 52: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	35, // 53: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	9,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	8,  // 15: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
+	6,  // 16: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
+	15, // 17: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
+	38, // 18: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	11, // 19: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	28, // 20: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	35, // 21: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	12, // 22: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	37, // 23: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	16, // 24: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	15, // 25: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
+	40, // 26: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	41, // 27: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	41, // 28: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	41, // 29: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	42, // 30: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	25, // 31: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	41, // 32: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	29, // 33: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	14, // 34: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	34, // 35: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	7,  // 36: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	30, // 37: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	37, // 38: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	42, // 39: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	33, // 40: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	35, // 41: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	36, // 42: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	42, // 43: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	12, // 44: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	27, // 45: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	29, // 46: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	28, // 47: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	7,  // 48: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	14, // 49: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	34, // 50: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	42, // 51: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 52: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 53: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 54: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	35, // 55: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	37, // 56: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -3989,18 +4162,18 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_Relocate)(nil),
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[2].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[5].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[23].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[24].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[33].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[7].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[25].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[26].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,3 +37,18 @@ func sortClients[Value any](byClient map[uint64]Value) []uint64 {
 	slices.Reverse(clients)
 	return clients
 }
+
+// SelectInsertions returns the elements of the update that vector lacks, without any deletion.
+func (u *Update) SelectInsertions(vector StateVector) *Update {
+	selected := &Update{}
+	for _, insertion := range u.insertions {
+		blocks := insertion.blocks
+		if clock := vector[insertion.client]; clock > 0 {
+			blocks, _ = subtractBlocks(insertion, rangeSet{{0, clock}})
+		}
+		if len(blocks) > 0 {
+			selected.insertions = append(selected.insertions, clientBlocks{insertion.client, blocks})
+		}
+	}
+	return selected
+}
