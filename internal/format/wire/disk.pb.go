@@ -1439,6 +1439,125 @@ func (x *RetainedCopy) GetControlIndexes() []uint64 {
 	return nil
 }
 
+// PendingUpdates describes the unstored updates of a closed y-websocket connection. Their bytes are concatenated
+// in the values that follow it in its table. See pending.Entry for the fields.
+type PendingUpdates struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	DocumentId     string                 `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
+	Subject        string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	IsBot          bool                   `protobuf:"varint,3,opt,name=is_bot,json=isBot,proto3" json:"is_bot,omitempty"`
+	KeepsDeleted   bool                   `protobuf:"varint,4,opt,name=keeps_deleted,json=keepsDeleted,proto3" json:"keeps_deleted,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	ClosedAtUnixMs int64                  `protobuf:"varint,6,opt,name=closed_at_unix_ms,json=closedAtUnixMs,proto3" json:"closed_at_unix_ms,omitempty"`
+	// An encoded Yjs state vector. It is empty if the client has sent none.
+	Claimed       []byte   `protobuf:"bytes,7,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	IsOrdered     bool     `protobuf:"varint,8,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
+	AcceptedSizes []uint32 `protobuf:"varint,9,rep,packed,name=accepted_sizes,json=acceptedSizes,proto3" json:"accepted_sizes,omitempty"`
+	HeldSizes     []uint32 `protobuf:"varint,10,rep,packed,name=held_sizes,json=heldSizes,proto3" json:"held_sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingUpdates) Reset() {
+	*x = PendingUpdates{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingUpdates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingUpdates) ProtoMessage() {}
+
+func (x *PendingUpdates) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingUpdates.ProtoReflect.Descriptor instead.
+func (*PendingUpdates) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PendingUpdates) GetDocumentId() string {
+	if x != nil {
+		return x.DocumentId
+	}
+	return ""
+}
+
+func (x *PendingUpdates) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *PendingUpdates) GetIsBot() bool {
+	if x != nil {
+		return x.IsBot
+	}
+	return false
+}
+
+func (x *PendingUpdates) GetKeepsDeleted() bool {
+	if x != nil {
+		return x.KeepsDeleted
+	}
+	return false
+}
+
+func (x *PendingUpdates) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *PendingUpdates) GetClosedAtUnixMs() int64 {
+	if x != nil {
+		return x.ClosedAtUnixMs
+	}
+	return 0
+}
+
+func (x *PendingUpdates) GetClaimed() []byte {
+	if x != nil {
+		return x.Claimed
+	}
+	return nil
+}
+
+func (x *PendingUpdates) GetIsOrdered() bool {
+	if x != nil {
+		return x.IsOrdered
+	}
+	return false
+}
+
+func (x *PendingUpdates) GetAcceptedSizes() []uint32 {
+	if x != nil {
+		return x.AcceptedSizes
+	}
+	return nil
+}
+
+func (x *PendingUpdates) GetHeldSizes() []uint32 {
+	if x != nil {
+		return x.HeldSizes
+	}
+	return nil
+}
+
 var File_bivane_disk_v1_disk_proto protoreflect.FileDescriptor
 
 const file_bivane_disk_v1_disk_proto_rawDesc = "" +
@@ -1577,7 +1696,23 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12!\n" +
 	"\fsparse_index\x18\x05 \x01(\x04R\vsparseIndex\x12'\n" +
-	"\x0fcontrol_indexes\x18\x06 \x03(\x04R\x0econtrolIndexesB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\x0fcontrol_indexes\x18\x06 \x03(\x04R\x0econtrolIndexes\"\xd0\x02\n" +
+	"\x0ePendingUpdates\x12\x1f\n" +
+	"\vdocument_id\x18\x01 \x01(\tR\n" +
+	"documentId\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x15\n" +
+	"\x06is_bot\x18\x03 \x01(\bR\x05isBot\x12#\n" +
+	"\rkeeps_deleted\x18\x04 \x01(\bR\fkeepsDeleted\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x05 \x01(\x06R\thistoryId\x12)\n" +
+	"\x11closed_at_unix_ms\x18\x06 \x01(\x03R\x0eclosedAtUnixMs\x12\x18\n" +
+	"\aclaimed\x18\a \x01(\fR\aclaimed\x12\x1d\n" +
+	"\n" +
+	"is_ordered\x18\b \x01(\bR\tisOrdered\x12%\n" +
+	"\x0eaccepted_sizes\x18\t \x03(\rR\racceptedSizes\x12\x1d\n" +
+	"\n" +
+	"held_sizes\x18\n" +
+	" \x03(\rR\theldSizesB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_disk_v1_disk_proto_rawDescOnce sync.Once
@@ -1591,7 +1726,7 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 	return file_bivane_disk_v1_disk_proto_rawDescData
 }
 
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: bivane.disk.v1.ReplicaState
 	(*ClosedTerm)(nil),      // 1: bivane.disk.v1.ClosedTerm
@@ -1609,36 +1744,37 @@ var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*ClientWindow)(nil),    // 13: bivane.disk.v1.ClientWindow
 	(*InitialShards)(nil),   // 14: bivane.disk.v1.InitialShards
 	(*RetainedCopy)(nil),    // 15: bivane.disk.v1.RetainedCopy
-	(*Record)(nil),          // 16: bivane.wire.v1.Record
-	(*Edit)(nil),            // 17: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 18: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 19: bivane.wire.v1.Restore
-	(*ClientHistory)(nil),   // 20: bivane.wire.v1.ClientHistory
-	(*ParkedUpdate)(nil),    // 21: bivane.wire.v1.ParkedUpdate
-	(*KeyedRecord)(nil),     // 22: bivane.wire.v1.KeyedRecord
+	(*PendingUpdates)(nil),  // 16: bivane.disk.v1.PendingUpdates
+	(*Record)(nil),          // 17: bivane.wire.v1.Record
+	(*Edit)(nil),            // 18: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 19: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 20: bivane.wire.v1.Restore
+	(*ClientHistory)(nil),   // 21: bivane.wire.v1.ClientHistory
+	(*ParkedUpdate)(nil),    // 22: bivane.wire.v1.ParkedUpdate
+	(*KeyedRecord)(nil),     // 23: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	16, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	17, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
 	1,  // 1: bivane.disk.v1.ReplicaState.closed_term:type_name -> bivane.disk.v1.ClosedTerm
-	17, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	18, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	18, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	19, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
 	11, // 4: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	19, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	20, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
 	9,  // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
 	6,  // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	20, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
+	21, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
 	4,  // 9: bivane.disk.v1.DocumentCommand.yjs_checkpoint:type_name -> bivane.disk.v1.YjsCheckpoint
 	5,  // 10: bivane.disk.v1.DocumentCommand.parking_change:type_name -> bivane.disk.v1.ParkingChange
-	21, // 11: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
+	22, // 11: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
 	7,  // 12: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
 	7,  // 13: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
 	7,  // 14: bivane.disk.v1.ClientRetention.expired_requests:type_name -> bivane.disk.v1.Watermark
 	11, // 15: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	19, // 16: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	20, // 16: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
 	9,  // 17: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
 	6,  // 18: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
 	8,  // 19: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
-	22, // 20: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	23, // 20: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -1660,7 +1796,7 @@ func file_bivane_disk_v1_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,7 +1,10 @@
 // Package wire holds the messages that nodes exchange and store, generated from proto/.
 package wire
 
-import "time"
+import (
+	"iter"
+	"time"
+)
 
 // NewRequestMessage returns the message that carries request to the group of key.
 func NewRequestMessage(key string, request *Request) *Message {
@@ -33,6 +36,20 @@ func (r *Request) CreatesDocument() bool {
 		return !edits.RequiresDocument
 	}
 	return r.GetCreate() != nil || r.GetRestore() != nil || r.GetRead().GetCreate()
+}
+
+// ListEntries yields the page's snapshot, as an edit without a client, and then its edits.
+func (p *Page) ListEntries() iter.Seq[*Edit] {
+	return func(yield func(*Edit) bool) {
+		if p.Snapshot != nil && !yield(&Edit{Seq: p.Snapshot.Seq, Data: p.Snapshot.Data}) {
+			return
+		}
+		for _, edit := range p.Edits {
+			if !yield(edit) {
+				return
+			}
+		}
+	}
 }
 
 // CopyHeader returns a page of the same document state that holds only edits.

@@ -3,7 +3,6 @@ package room
 import (
 	"cmp"
 	"context"
-	"iter"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -42,20 +41,6 @@ type history struct {
 // entryVisitor receives an entry, its update and the new part of that. Both are nil if it is invalid.
 type entryVisitor func(entry *wire.Edit, update, added *yjs.Update)
 
-// listEntries yields the snapshot of page, as an edit without a client, and then its edits.
-func listEntries(page *wire.Page) iter.Seq[*wire.Edit] {
-	return func(yield func(*wire.Edit) bool) {
-		if page.Snapshot != nil && !yield(&wire.Edit{Seq: page.Snapshot.Seq, Data: page.Snapshot.Data}) {
-			return
-		}
-		for _, edit := range page.Edits {
-			if !yield(edit) {
-				return
-			}
-		}
-	}
-}
-
 // applyPage merges the next page and visits each entry that is not empty. worker may be nil.
 func (h *history) applyPage(page *wire.Page, worker *capacity.Worker, visit entryVisitor) {
 	if page.Snapshot != nil {
@@ -64,7 +49,7 @@ func (h *history) applyPage(page *wire.Page, worker *capacity.Worker, visit entr
 		panic("a page does not continue the Yjs document, so a snapshot would lose edits")
 	}
 	h.applyFlags(page.Flags)
-	for entry := range listEntries(page) {
+	for entry := range page.ListEntries() {
 		worker.Yield()
 		h.seq = entry.Seq
 		h.storedBytes += len(entry.Data) + editOverheadBytes
