@@ -74,6 +74,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 
 ### Operations
 
+- [rolling-upgrades.md](decisions/rolling-upgrades.md): the cluster version, its gate, and stopping a set of nodes.
 - [operations-api.md](decisions/operations-api.md): status and commands for the whole cluster from any node.
 - [health-audit.md](decisions/health-audit.md): counting documents that have no reachable replica.
 - [graceful-stop.md](decisions/graceful-stop.md): what a node hands over before it stops.

@@ -23,6 +23,7 @@ func NewRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newInitCommand(),
 		newStatusCommand(),
+		newSafeToStopCommand(),
 		newCommandGroup("site", "Drain or remove a site, or find the nearest one",
 			newDrainCommand(siteTarget), newRemoveCommand(siteTarget), newNearestCommand()),
 		newCommandGroup("upgrade", "End a rolling upgrade", newFinalizeCommand()),

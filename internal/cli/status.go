@@ -100,6 +100,7 @@ func printSummary(output io.Writer, status *wire.ClusterStatus) {
 		return
 	}
 	fmt.Fprintf(output, "Cluster:\t%s, as seen from %s\n", status.ClusterId, status.ReportedBy)
+	printVersions(output, status)
 	fmt.Fprintf(output, "Nodes:\t%d, of which %d unreachable\n", len(status.Nodes), status.UnreachableNodes)
 	fmt.Fprintf(output, "Documents:\t%d\nUnder-replicated splits:\t%d (of documents and home shards)\nUnavailable splits:\t%d\n",
 		status.Splits, status.UnderReplicatedSplits, status.UnavailableSplits)
@@ -107,6 +108,7 @@ func printSummary(output io.Writer, status *wire.ClusterStatus) {
 	if removed := slices.Concat(status.RemovedSites, status.RemovedNodes); len(removed) > 0 {
 		fmt.Fprintf(output, "Removed:\t%s\n", strings.Join(removed, ", "))
 	}
+	printSettingDifferences(output, status.SettingDifferences)
 	printProblems(output, status)
 	printNetworkWarning(output, status.Nodes)
 	for _, node := range status.Nodes {

@@ -43,6 +43,7 @@ type node struct {
 	config      *config.Config
 	self        *wire.Node
 	logger      *slog.Logger
+	logLevel    *slog.LevelVar
 	secrets     *secrets
 	metrics     *metrics
 	descriptors descriptorBudget
@@ -75,9 +76,10 @@ type node struct {
 // Run runs a node until ctx ends, and then stops it gracefully. After an error the process must
 // end, because Run leaves its sockets and files open. NeedsNewProcess tells whether a new one serves again.
 func Run(ctx context.Context, config *config.Config, loadPlatform PlatformLoader, logOutput io.Writer) error {
-	logger := newLogger(logOutput, config)
+	logLevel := &slog.LevelVar{}
+	logger := newLogger(logOutput, config, logLevel)
 	defer logger.Flush()
-	n := &node{config: config, logger: logger.Logger, loop: eventloop.New(nonblocking.NewAlarm), metrics: newMetrics(), failures: make(chan error, 1)}
+	n := &node{config: config, logger: logger.Logger, logLevel: logLevel, loop: eventloop.New(nonblocking.NewAlarm), metrics: newMetrics(), failures: make(chan error, 1)}
 	n.memory = startMemoryBudget(n.loop.Admission(), config.GetRuntimeBytes())
 	n.state.healthChanges = make(chan struct{}, 1)
 	n.state.clientRefusal.Store(refusalStarting)
@@ -189,6 +191,7 @@ func (n *node) startFabric(context.Context) (err error) {
 	n.env.Clock.SetNow(n.loop.Now())
 	n.updateWallTime()
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
+	n.fabric.Operations().SetSettings(n.config.ListSharedSettings())
 	n.gate = capacity.NewGate(n.loop.Admission())
 	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), socket.ListenerConfig{
 		MaxConnections: n.descriptors.clientConnections, Gate: n.gate,

@@ -23,6 +23,7 @@ func (n *node) runPeriodicTasks(ctx context.Context, reloadRequests <-chan os.Si
 		case <-ctx.Done():
 			return
 		case <-reloadRequests:
+			n.reloadLogLevel()
 			n.reloadSecrets()
 		case <-ticks:
 			n.memory.collectIfShort()

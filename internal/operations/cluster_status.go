@@ -22,6 +22,7 @@ type collection struct {
 	stores        []*wire.StoreHistory
 	quarantined   []*wire.QuarantinedReplica
 	dependencies  []*wire.StopDependency
+	settings      []*wire.SettingValue
 }
 
 // CollectStatus returns the status of every site. Unless isFresh is set, nodes may reuse a recent
@@ -115,6 +116,7 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 			collected.stores = append(collected.stores, status.Stores...)
 			collected.quarantined = append(collected.quarantined, status.Quarantined...)
 			collected.dependencies = append(collected.dependencies, status.StopDependencies...)
+			collected.settings = append(collected.settings, status.Settings...)
 			finish()
 		})
 	}, func() {
@@ -124,6 +126,8 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 		})
 		cluster.RecentMoves = selectNewest(cluster.RecentMoves, maxClusterMoves)
 		cluster.Unavailable = repair.SelectWorst(cluster.Unavailable)
+		cluster.SettingDifferences = listSettingDifferences(collected.settings)
+		checkReplicaSettings(cluster)
 		revokeSafeToStop(cluster.Nodes, collected.dependencies)
 		done(collected)
 	})

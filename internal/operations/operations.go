@@ -49,6 +49,7 @@ type Manager struct {
 	// linkCheckWaiters share the next round of probes of checkLinks.
 	linkCheckWaiters []func()
 	lacksTokenKeys   bool
+	settings         []*wire.SettingValue
 }
 
 // NewManager returns a manager, which is idle until a command arrives.

@@ -133,6 +133,7 @@ func mergeSiteStatus(merged, status *wire.SiteStatus) {
 	merged.ShardReplicas = append(merged.ShardReplicas, status.ShardReplicas...)
 	merged.Stores = append(merged.Stores, status.Stores...)
 	merged.Quarantined = append(merged.Quarantined, status.Quarantined...)
+	merged.Settings = append(merged.Settings, status.Settings...)
 	merged.StopDependencies = append(merged.StopDependencies, status.StopDependencies...)
 	merged.Audits = append(merged.Audits, status.Audits...)
 	merged.Unavailable = repair.SelectWorst(append(merged.Unavailable, status.Unavailable...))

@@ -38,7 +38,7 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 			ShardReplicas: census.Shards, Stores: m.describeStore(census.Inventory, dormant),
 			Quarantined: m.Engine.ListQuarantined(maxQuarantinedPerNode),
 			Unavailable: repair.SelectWorst(census.Unavailable), UnavailableHomeShards: uint32(census.UnavailableShardCount),
-			StopDependencies: m.listStopDependencies(census),
+			StopDependencies: m.listStopDependencies(census), Settings: m.settings,
 		})
 	}
 	switch {

@@ -125,3 +125,6 @@ func (p *Placer) ChooseInitialMembers(key string, onChosen func([]*wire.Member, 
 		}
 	})
 }
+
+// SetReplicaCount changes the number of voters of the documents that the node creates.
+func (p *Placer) SetReplicaCount(count int) { p.replicaCount = count }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type options struct {
 	output     io.Writer
 	mustRevive bool
 	hasTokens  bool
+	// oldBinary, unless it is empty, starts the cluster, which is then upgraded to Binary.
+	oldBinary string
 }
 
 func main() {
@@ -94,6 +97,7 @@ func newLocalCommand(o *options) *cobra.Command {
 	command.Flags().BoolVar(&plan.HasOverload, "overload", false, "give the nodes the smallest memory_mb, and throttle their CPU during the rounds")
 	command.Flags().BoolVar(&o.hasTokens, "tokens", false, "make the nodes require tokens, and write as several subjects")
 	command.Flags().BoolVar(&o.mustRevive, "revive", false, "after the rounds, destroy a majority of sites of some documents and revive them")
+	command.Flags().StringVar(&o.oldBinary, "upgrade-from", "", "the previous release's executable, from which the cluster is upgraded during the rounds")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		plan.Seed = o.Seed
 		return o.auditLocalCluster(arguments, plan)
@@ -110,7 +114,10 @@ func (o *options) auditLocalCluster(devArguments []string, plan faults.Plan) err
 		return err
 	}
 	defer faultLog.Close()
-	cluster, err := faults.StartCluster(o.Binary, filepath.Join(o.OutputDirectory, "cluster"),
+	if o.oldBinary != "" {
+		plan.NewBinary = o.Binary
+	}
+	cluster, err := faults.StartCluster(cmp.Or(o.oldBinary, o.Binary), filepath.Join(o.OutputDirectory, "cluster"),
 		append([]string{"--sites", "8", "--base-port", "0"}, devArguments...), log.New(faultLog, "", log.Lmicroseconds|log.LUTC))
 	if err != nil {
 		return err

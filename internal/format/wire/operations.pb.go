@@ -644,8 +644,10 @@ type ClusterStatus struct {
 	Partial bool `protobuf:"varint,40,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The version of what the nodes store and send. `bivane upgrade finalize` raises it.
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The values of each setting that is not the same on all nodes, by key, and the most common first.
+	SettingDifferences []*SettingValue `protobuf:"bytes,61,rep,name=setting_differences,json=settingDifferences,proto3" json:"setting_differences,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -830,6 +832,13 @@ func (x *ClusterStatus) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetSettingDifferences() []*SettingValue {
+	if x != nil {
+		return x.SettingDifferences
+	}
+	return nil
 }
 
 // UnavailableSplit is a document or a home shard without a quorum.
@@ -1407,8 +1416,10 @@ type SiteStatus struct {
 	Audits                []*ShardAudit       `protobuf:"bytes,7,rep,name=audits,proto3" json:"audits,omitempty"`
 	UnavailableHomeShards uint32              `protobuf:"varint,8,opt,name=unavailable_home_shards,json=unavailableHomeShards,proto3" json:"unavailable_home_shards,omitempty"`
 	StopDependencies      []*StopDependency   `protobuf:"bytes,17,rep,name=stop_dependencies,json=stopDependencies,proto3" json:"stop_dependencies,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Each has one node. Release 0.3.0 reports none.
+	Settings      []*SettingValue `protobuf:"bytes,60,rep,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -1507,6 +1518,13 @@ func (x *SiteStatus) GetUnavailableHomeShards() uint32 {
 func (x *SiteStatus) GetStopDependencies() []*StopDependency {
 	if x != nil {
 		return x.StopDependencies
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetSettings() []*SettingValue {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -1663,6 +1681,139 @@ func (x *Finalization) GetClusterVersion() uint32 {
 	return 0
 }
 
+// A value of a key of the configuration, and the nodes that have it.
+type SettingValue struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value     string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	NodeCount uint32                 `protobuf:"varint,3,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	// At most 10 of them.
+	Nodes         []string `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingValue) Reset() {
+	*x = SettingValue{}
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingValue) ProtoMessage() {}
+
+func (x *SettingValue) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingValue.ProtoReflect.Descriptor instead.
+func (*SettingValue) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SettingValue) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SettingValue) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *SettingValue) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *SettingValue) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// Whether some nodes can stop together.
+type StopCheck struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SafeToStop bool                   `protobuf:"varint,1,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
+	// The selected nodes.
+	Nodes []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Why they cannot, at most 10.
+	Reasons       []string `protobuf:"bytes,3,rep,name=reasons,proto3" json:"reasons,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopCheck) Reset() {
+	*x = StopCheck{}
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopCheck) ProtoMessage() {}
+
+func (x *StopCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_operations_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopCheck.ProtoReflect.Descriptor instead.
+func (*StopCheck) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_operations_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StopCheck) GetSafeToStop() bool {
+	if x != nil {
+		return x.SafeToStop
+	}
+	return false
+}
+
+func (x *StopCheck) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *StopCheck) GetReasons() []string {
+	if x != nil {
+		return x.Reasons
+	}
+	return nil
+}
+
 var File_bivane_wire_v1_operations_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_operations_proto_rawDesc = "" +
@@ -1719,7 +1870,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x19over_replicated_documents\x18\a \x01(\rR\x17overReplicatedDocuments\"0\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"\xee\a\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\xbd\b\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1745,7 +1896,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x16usable_failure_domains\x18\x1c \x01(\rR\x14usableFailureDomains\x12\x1a\n" +
 	"\bproblems\x18\x1b \x03(\tR\bproblems\x12\x18\n" +
 	"\apartial\x18( \x01(\bR\apartial\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\x90\x02\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12M\n" +
+	"\x13setting_differences\x18= \x03(\v2\x1c.bivane.wire.v1.SettingValueR\x12settingDifferences\"\x90\x02\n" +
 	"\x10UnavailableSplit\x12$\n" +
 	"\vdocument_id\x18\x01 \x01(\tH\x00R\n" +
 	"documentId\x88\x01\x01\x12\"\n" +
@@ -1811,7 +1963,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\ato_site\x18\x03 \x01(\tR\x06toSite\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x02R\n" +
-	"ageSeconds\"\xdf\x04\n" +
+	"ageSeconds\"\x99\x05\n" +
 	"\n" +
 	"SiteStatus\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.bivane.wire.v1.NodeStatusR\x05nodes\x12>\n" +
@@ -1823,7 +1975,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\vunavailable\x18\x06 \x03(\v2 .bivane.wire.v1.UnavailableSplitR\vunavailable\x122\n" +
 	"\x06audits\x18\a \x03(\v2\x1a.bivane.wire.v1.ShardAuditR\x06audits\x126\n" +
 	"\x17unavailable_home_shards\x18\b \x01(\rR\x15unavailableHomeShards\x12K\n" +
-	"\x11stop_dependencies\x18\x11 \x03(\v2\x1e.bivane.wire.v1.StopDependencyR\x10stopDependencies\"E\n" +
+	"\x11stop_dependencies\x18\x11 \x03(\v2\x1e.bivane.wire.v1.StopDependencyR\x10stopDependencies\x128\n" +
+	"\bsettings\x18< \x03(\v2\x1c.bivane.wire.v1.SettingValueR\bsettings\"E\n" +
 	"\x0eStopDependency\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vvoter_nodes\x18\x02 \x03(\tR\n" +
@@ -1832,7 +1985,18 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"7\n" +
 	"\fFinalization\x12'\n" +
-	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersionB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"k\n" +
+	"\fSettingValue\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x03 \x01(\rR\tnodeCount\x12\x14\n" +
+	"\x05nodes\x18\x04 \x03(\tR\x05nodes\"]\n" +
+	"\tStopCheck\x12 \n" +
+	"\fsafe_to_stop\x18\x01 \x01(\bR\n" +
+	"safeToStop\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +
+	"\areasons\x18\x03 \x03(\tR\areasonsB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_operations_proto_rawDescOnce sync.Once
@@ -1846,7 +2010,7 @@ func file_bivane_wire_v1_operations_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_operations_proto_rawDescData
 }
 
-var file_bivane_wire_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_bivane_wire_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_bivane_wire_v1_operations_proto_goTypes = []any{
 	(*OperatorRequest)(nil),    // 0: bivane.wire.v1.OperatorRequest
 	(*StatusQuery)(nil),        // 1: bivane.wire.v1.StatusQuery
@@ -1865,13 +2029,15 @@ var file_bivane_wire_v1_operations_proto_goTypes = []any{
 	(*StopDependency)(nil),     // 14: bivane.wire.v1.StopDependency
 	(*DocumentList)(nil),       // 15: bivane.wire.v1.DocumentList
 	(*Finalization)(nil),       // 16: bivane.wire.v1.Finalization
-	(*Node)(nil),               // 17: bivane.wire.v1.Node
+	(*SettingValue)(nil),       // 17: bivane.wire.v1.SettingValue
+	(*StopCheck)(nil),          // 18: bivane.wire.v1.StopCheck
+	(*Node)(nil),               // 19: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_operations_proto_depIdxs = []int32{
 	1,  // 0: bivane.wire.v1.OperatorRequest.status:type_name -> bivane.wire.v1.StatusQuery
 	7,  // 1: bivane.wire.v1.OperatorRequest.remove:type_name -> bivane.wire.v1.Target
 	2,  // 2: bivane.wire.v1.StatusQuery.audit:type_name -> bivane.wire.v1.AuditQuery
-	17, // 3: bivane.wire.v1.StatusQuery.relayed_nodes:type_name -> bivane.wire.v1.Node
+	19, // 3: bivane.wire.v1.StatusQuery.relayed_nodes:type_name -> bivane.wire.v1.Node
 	3,  // 4: bivane.wire.v1.AuditQuery.replicas:type_name -> bivane.wire.v1.ShardReplica
 	4,  // 5: bivane.wire.v1.AuditQuery.stores:type_name -> bivane.wire.v1.StoreHistory
 	5,  // 6: bivane.wire.v1.AuditQuery.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
@@ -1879,19 +2045,21 @@ var file_bivane_wire_v1_operations_proto_depIdxs = []int32{
 	11, // 8: bivane.wire.v1.ClusterStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
 	12, // 9: bivane.wire.v1.ClusterStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
 	9,  // 10: bivane.wire.v1.ClusterStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
-	11, // 11: bivane.wire.v1.SiteStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
-	12, // 12: bivane.wire.v1.SiteStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
-	3,  // 13: bivane.wire.v1.SiteStatus.shard_replicas:type_name -> bivane.wire.v1.ShardReplica
-	4,  // 14: bivane.wire.v1.SiteStatus.stores:type_name -> bivane.wire.v1.StoreHistory
-	5,  // 15: bivane.wire.v1.SiteStatus.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
-	9,  // 16: bivane.wire.v1.SiteStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
-	6,  // 17: bivane.wire.v1.SiteStatus.audits:type_name -> bivane.wire.v1.ShardAudit
-	14, // 18: bivane.wire.v1.SiteStatus.stop_dependencies:type_name -> bivane.wire.v1.StopDependency
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 11: bivane.wire.v1.ClusterStatus.setting_differences:type_name -> bivane.wire.v1.SettingValue
+	11, // 12: bivane.wire.v1.SiteStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
+	12, // 13: bivane.wire.v1.SiteStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
+	3,  // 14: bivane.wire.v1.SiteStatus.shard_replicas:type_name -> bivane.wire.v1.ShardReplica
+	4,  // 15: bivane.wire.v1.SiteStatus.stores:type_name -> bivane.wire.v1.StoreHistory
+	5,  // 16: bivane.wire.v1.SiteStatus.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
+	9,  // 17: bivane.wire.v1.SiteStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
+	6,  // 18: bivane.wire.v1.SiteStatus.audits:type_name -> bivane.wire.v1.ShardAudit
+	14, // 19: bivane.wire.v1.SiteStatus.stop_dependencies:type_name -> bivane.wire.v1.StopDependency
+	17, // 20: bivane.wire.v1.SiteStatus.settings:type_name -> bivane.wire.v1.SettingValue
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_operations_proto_init() }
@@ -1909,7 +2077,7 @@ func file_bivane_wire_v1_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_operations_proto_rawDesc), len(file_bivane_wire_v1_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

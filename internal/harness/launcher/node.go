@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -24,7 +25,9 @@ type Node struct {
 	DataDirectory, LogFile    string
 	IsLocal                   bool
 
-	cluster   *Cluster
+	cluster *Cluster
+	// binary is nil until InstallBinary.
+	binary    atomic.Pointer[string]
 	host      string
 	isRemoved atomic.Bool
 
@@ -49,8 +52,11 @@ func (n *Node) PeerAddress() string { return n.formatAddress(n.host, peerPortOff
 
 // Argv returns the command that runs the node. It needs no environment.
 func (n *Node) Argv() []string {
-	return []string{n.cluster.config.Binary, "node", "--config", n.getPath("node.toml")}
+	return []string{*cmp.Or(n.binary.Load(), &n.cluster.config.Binary), "node", "--config", n.getPath("node.toml")}
 }
+
+// InstallBinary makes the node's next processes run the executable at path instead of Config.Binary.
+func (n *Node) InstallBinary(path string) { n.binary.Store(&path) }
 
 // Admin returns a client of the node's admin port.
 func (n *Node) Admin() admin.Client {

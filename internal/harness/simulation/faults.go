@@ -63,6 +63,8 @@ var disturbances = []weighted[fault]{
 	{1, fault{"swapped_address", (*injector).swapAddresses}},
 	{1, fault{"wrong_failure_domain", (*injector).misconfigureFailureDomain}},
 	{1, fault{"replica_count", (*injector).changeReplicaCount}},
+	{3, fault{"previous_release", (*injector).runPreviousRelease}},
+	{3, fault{"finalization", (*injector).finalizeUpgrade}},
 	{1, fault{"new_node", (*injector).growSite}},
 	{1, fault{"cluster_power_loss", (*injector).cutAllPower}},
 }

@@ -66,8 +66,9 @@ func drawClusterConfig(seed uint64) clusterConfig {
 			MaxTurnDelay: []time.Duration{0, 200 * time.Microsecond, 3 * time.Millisecond}[random.IntN(3)],
 		},
 		fabric: fabric.Config{
-			ReplicaCount: []int{3, 3, 3, 5}[random.IntN(4)],
-			Placement:    placement.Config{Policy: []placement.Policy{nil, baseline.Static{}}[random.IntN(2)]},
+			ReplicaCount:      []int{3, 3, 3, 5}[random.IntN(4)],
+			StartsUnfinalized: seed%4 == 0,
+			Placement:         placement.Config{Policy: []placement.Policy{nil, baseline.Static{}}[random.IntN(2)]},
 		},
 	}
 	config.fabric.Overlay.SiteCacheSize = -random.IntN(2)

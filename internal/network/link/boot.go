@@ -58,6 +58,24 @@ func (m *Manager) getBootEntry(name string) *wire.ClusterEntry {
 	return m.state.GetEntry(bootKeyPrefix + name)
 }
 
+// FindStartedNode returns the name and the site of the node whose boot entry is entry, or nil for another kind of entry.
+func FindStartedNode(entry *wire.ClusterEntry) *wire.Node {
+	name, isBoot := strings.CutPrefix(entry.Key, bootKeyPrefix)
+	if !isBoot {
+		return nil
+	}
+	_, site, _ := decodeBootEntry(entry)
+	return &wire.Node{Name: name, Site: site}
+}
+
+// ListStartedNodes returns FindStartedNode for every node that has ever started, the removed ones too.
+func (m *Manager) ListStartedNodes() (nodes []*wire.Node) {
+	for _, entry := range m.state.ListEntries(bootKeyPrefix) {
+		nodes = append(nodes, FindStartedNode(entry))
+	}
+	return nodes
+}
+
 // bootTracker decides which process of a peer the link talks to.
 type bootTracker struct {
 	peer *Peer

@@ -7,6 +7,8 @@ const (
 	PathLocation  = "/v1/location"
 	PathDrain     = "/v1/drain"
 	PathRemove    = "/v1/remove"
+	// PathSafeToStop answers with a wire.StopCheck.
+	PathSafeToStop = "/v1/safe-to-stop"
 	// PathFinalize takes no body, and answers with a wire.Finalization.
 	PathFinalize = "/v1/upgrade/finalize"
 )

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -53,6 +54,7 @@ func Register(mux *http.ServeMux, loop *eventloop.Loop, getFabric func() *fabric
 	mux.Handle("GET "+admin.PathStatus, gzhttp.GzipHandler(s.newHandler(parseStatus, "site", "fresh")))
 	mux.Handle("GET "+admin.PathDocuments, s.newHandler(parseSearch, "prefix"))
 	mux.Handle("GET "+admin.PathLocation, s.newHandler(parseLocate, "id"))
+	mux.Handle("GET "+admin.PathSafeToStop, s.newHandler(parseStopCheck, "nodes", "sites", "failure_domains"))
 	mux.Handle("POST "+admin.PathDrain, s.newHandler(parseDrain))
 	mux.Handle("POST "+admin.PathRemove, s.newHandler(parseRemove))
 	mux.Handle("POST "+admin.PathFinalize, s.newHandler(parseFinalize))
@@ -118,6 +120,20 @@ func parseStatus(r *http.Request) (task, *protocol.Error) {
 		default:
 			f.Operations().CollectSiteStatus(site, isFresh, func(status *wire.ClusterStatus, err error) { reply(status, toRefusal(err)) })
 		}
+	}, nil
+}
+
+func parseStopCheck(r *http.Request) (task, *protocol.Error) {
+	listNames := func(parameter string) []string {
+		return strings.FieldsFunc(r.URL.Query().Get(parameter), func(character rune) bool { return character == ',' })
+	}
+	selection := operations.StopSelection{Nodes: listNames("nodes"), Sites: listNames("sites"), FailureDomains: listNames("failure_domains")}
+	return func(f *fabric.Fabric, reply func(proto.Message, *protocol.Error)) {
+		if refusal := f.Operations().CheckOwnAdmission(); refusal != nil {
+			reply(nil, toRefusal(refusal))
+			return
+		}
+		f.Operations().CheckStop(selection, func(check *wire.StopCheck, err error) { reply(check, toRefusal(err)) })
 	}, nil
 }
 

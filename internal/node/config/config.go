@@ -3,6 +3,9 @@ package config
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -48,6 +51,9 @@ type Config struct {
 	StopTimeout                                            time.Duration
 	LogLevel, LogFormat                                    string
 	EmulationFile                                          string
+
+	// Reload loads the same file, variables and flags again. It is nil unless Load has returned the Config.
+	Reload func() (*Config, error)
 }
 
 // bindKeys sets c to the defaults and returns one flag for each key. It is the only list of keys:
@@ -95,6 +101,18 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 	keys.StringVar(&c.LogFormat, "log-format", "json", "json or text")
 	keys.StringVar(&c.EmulationFile, "emulation-file", "", "emulated network and faults, written by bivane dev and bivane-bench")
 	return keys
+}
+
+// ListSharedSettings returns, by key, the settings that are usually equal on all nodes.
+func (c *Config) ListSharedSettings() map[string]string {
+	return map[string]string{
+		"replicas": fmt.Sprint(c.Replicas), "max_replicas": fmt.Sprint(c.MaxReplicas), "transfer_mbit": fmt.Sprint(c.TransferMbit),
+		"cache_mb": fmt.Sprint(c.CacheMB), "memory_mb": fmt.Sprint(c.GetRuntimeBytes()>>20 + c.CacheMB + executableMB),
+		"max_connections": fmt.Sprint(c.MaxConnections), "messages_per_second": fmt.Sprint(c.MessagesPerSecond),
+		"token_issuer": c.TokenIssuer, "token_audience": c.TokenAudience,
+		"allowed_origins": strings.Join(slices.Sorted(slices.Values(c.AllowedOrigins)), ","),
+		"placement":       c.Placement, "stop_timeout": c.StopTimeout.String(), "log_level": c.LogLevel,
+	}
 }
 
 // AddFlags adds a flag for each key to flags.

@@ -30,7 +30,7 @@ var expectedValues = map[string]string{
 // Load returns the validated configuration. The flags from AddFlags override the environment, which
 // overrides the TOML file at path, if any. Relative paths in the file start at its directory.
 func Load(path string, flags *pflag.FlagSet) (*Config, error) {
-	config := &Config{}
+	config := &Config{Reload: func() (*Config, error) { return Load(path, flags) }}
 	keys := config.bindKeys()
 	if path != "" {
 		if err := applyFile(keys, path); err != nil {

@@ -57,9 +57,10 @@ func TestClosedDocumentsFollowARollingChangeOfReplicas(t *testing.T) {
 	require.Equal(t, 5*documentCount, countDocumentReplicas(c.Nodes()...))
 
 	c.replicaCount = 3
-	c.restartNodes(c.Nodes()[1:])
-	require.Equal(t, 5*documentCount, countDocumentReplicas(c.Nodes()...), "one node still asks for 5")
-	c.restartNodes(c.Nodes()[:1])
+	half := len(c.Nodes()) / 2
+	c.restartNodes(c.Nodes()[half:])
+	require.Equal(t, 5*documentCount, countDocumentReplicas(c.Nodes()...), "half of the nodes still ask for 5")
+	c.restartNodes(c.Nodes()[:half])
 	c.RunFor(10 * time.Second)
 	require.Equal(t, 3*documentCount, countDocumentReplicas(c.Nodes()...))
 	require.EqualValues(t, 5*documentCount, c.countAllocatedReplicas(), "no replica is added twice")
@@ -67,11 +68,21 @@ func TestClosedDocumentsFollowARollingChangeOfReplicas(t *testing.T) {
 	require.Equal(t, []uint32{3, 0, 0}, []uint32{status.TargetReplicas, status.UnderReplicatedSplits, status.OverReplicatedSplits})
 }
 
+func TestReplicasOfOneNodeHasNoEffect(t *testing.T) {
+	c := newSizedCluster(t, 6, 3)
+	c.replicaCount = 5
+	c.restartNodes(c.Nodes()[:1])
+	c.storeClosedDocuments(40)
+	c.RunFor(30 * time.Second)
+	require.EqualValues(t, 3*40, c.countAllocatedReplicas())
+	require.EqualValues(t, 3, c.collectStatus().TargetReplicas)
+}
+
 func TestMoveKeepsTheVoterCountWhileSettingsDiffer(t *testing.T) {
 	c := newSizedCluster(t, 6, 5)
 	c.appendEdits(0, 1, "a")
 	c.replicaCount = 3
-	c.restartNodes(c.Nodes()[:len(c.Nodes())-1])
+	c.restartNodes(c.Nodes()[:len(c.Nodes())/2])
 	c.moveDocument(1)
 	c.moveDocument(2)
 	c.RunFor(5 * time.Second)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
 )
 
 // settingKeyPrefix and a node's name are the key of the cluster entry with that node's `replicas`
@@ -19,14 +20,19 @@ type replicaSetting struct {
 	voterCount int
 }
 
-// voterTarget is the number of voters that every document converges to: the highest `replicas`
-// setting of any node that is not removed. All nodes derive the same number, so during a rolling
-// change documents grow after the first restart, shrink after the last one, and never alternate.
+// voterTarget is the number of voters that every document converges to: the `replicas` setting of a majority of the nodes
+// that are not removed, and the higher one in a tie. All nodes derive the same number, so during a rolling change
+// documents are resized once and never alternate, and one mistyped setting has no effect.
+//
+// Release 0.3.0 takes the highest setting of any node. Until the upgrade is finalized this build does too, or the
+// owners of the two releases would undo each other's repairs.
 type voterTarget struct {
 	repairer  *Repairer
 	settings  map[string]replicaSetting
 	count     int
 	changedAt time.Duration
+	// isMajorityRule is the state of the cluster version's gate when count was computed.
+	isMajorityRule bool
 }
 
 // GetVoterTarget returns the number of voters that every document converges to.
@@ -38,10 +44,39 @@ func (t *voterTarget) followSettings() {
 	}
 	t.repairer.Membership.Subscribe(settingKeyPrefix, func(entry *wire.ClusterEntry) {
 		t.storeSetting(entry)
-		if t.updateCount() {
-			t.repairer.HandleMembershipChange()
+		t.applySettings()
+	})
+	for _, node := range t.repairer.Links.ListStartedNodes() {
+		t.addNode(node)
+	}
+	t.repairer.Links.SubscribeState(func(changed []*wire.ClusterEntry) {
+		nodeCount := len(t.settings)
+		for _, entry := range changed {
+			if node := link.FindStartedNode(entry); node != nil {
+				t.addNode(node)
+			}
+		}
+		if len(t.settings) != nodeCount || t.isMajorityRule != t.repairer.Env.ClusterVersion.IsFinalized() {
+			t.applySettings()
 		}
 	})
+}
+
+func (t *voterTarget) applySettings() {
+	if t.updateCount() {
+		t.repairer.HandleMembershipChange()
+	}
+}
+
+// addNode gives node the default unless it has published a setting, which precedes or accompanies its boot.
+func (t *voterTarget) addNode(node *wire.Node) {
+	if _, isKnown := t.settings[node.Name]; isKnown {
+		return
+	}
+	t.settings[node.Name] = replicaSetting{node, location.MinVoterCount}
+	if entry := t.repairer.Membership.GetEntry(settingKeyPrefix + node.Name); entry != nil {
+		t.storeSetting(entry)
+	}
 }
 
 func (t *voterTarget) storeSetting(entry *wire.ClusterEntry) {
@@ -66,11 +101,22 @@ func (t *voterTarget) publishOwnSetting() {
 // updateCount reports whether the target has changed.
 func (t *voterTarget) updateCount() bool {
 	t.publishOwnSetting()
-	count := location.MinVoterCount
+	r, highestCount, nodeCount, raisedCount := t.repairer, location.MinVoterCount, 0, 0
 	for _, setting := range t.settings {
-		if setting.voterCount > count && !t.repairer.Membership.IsLost(setting.node) {
-			count = setting.voterCount
+		if r.Membership.IsLost(setting.node) {
+			continue
 		}
+		nodeCount++
+		if setting.voterCount > location.MinVoterCount {
+			highestCount, raisedCount = max(highestCount, setting.voterCount), raisedCount+1
+		}
+	}
+	count := highestCount
+	if t.isMajorityRule = r.Env.ClusterVersion.IsFinalized(); t.isMajorityRule {
+		if 2*raisedCount < nodeCount {
+			count = location.MinVoterCount
+		}
+		r.Placer.SetReplicaCount(count)
 	}
 	if count == t.count {
 		return false

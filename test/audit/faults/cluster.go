@@ -23,7 +23,9 @@ const (
 
 // Cluster is a running `bivane dev`.
 type Cluster struct {
-	Nodes []*Node `json:"nodes"`
+	// commandPath is the binary of operators' commands after an upgrade, and otherwise empty.
+	commandPath string
+	Nodes       []*Node `json:"nodes"`
 
 	directory string
 	dev       *exec.Cmd

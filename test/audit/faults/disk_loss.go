@@ -72,7 +72,7 @@ func (n *Node) pauseAndStartClone() (*Node, error) {
 	if err := n.pauseAndCopyDisk(); err != nil {
 		return nil, err
 	}
-	clone := &Node{Name: n.Name + " (clone)", DataDirectory: n.DataDirectory + ".clone", diskCopies: n.diskCopies}
+	clone := &Node{Name: n.Name + " (clone)", DataDirectory: n.DataDirectory + ".clone", diskCopies: n.diskCopies, selectBinary: n.selectBinary}
 	clone.Argv = append(slices.Clone(n.Argv), "--data-dir", clone.DataDirectory)
 	if err := errors.Join(clone.addListenFlags(), clone.restoreDisk(0)); err != nil {
 		return nil, err

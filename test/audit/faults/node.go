@@ -24,6 +24,8 @@ type Node struct {
 
 	// adminToken is empty if the nodes require no tokens.
 	adminToken string
+	// selectBinary, unless it is nil, replaces Argv[0] at each start.
+	selectBinary func() string
 	// faultMutex is held during a fault of the process or the disk.
 	faultMutex     sync.Mutex
 	process        *os.Process
@@ -54,7 +56,11 @@ func (n *Node) startProcess() error {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(n.Argv[0], n.Argv[1:]...)
+	executable := n.Argv[0]
+	if n.selectBinary != nil {
+		executable = n.selectBinary()
+	}
+	command := exec.Command(executable, n.Argv[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	if err := command.Start(); err != nil {
 		return err

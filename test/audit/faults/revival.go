@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -76,7 +77,7 @@ func (c *Cluster) ReviveDocuments() (map[string]uint64, error) {
 func (c *Cluster) runCommand(timeout time.Duration, node *Node, arguments ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, c.dev.Path, append(arguments, "--admin-url", node.AdminURL)...)
+	command := exec.CommandContext(ctx, cmp.Or(c.commandPath, c.dev.Path), append(arguments, "--admin-url", node.AdminURL)...)
 	command.Env = append(os.Environ(), "BIVANE_TOKEN="+node.adminToken)
 	output, err := command.Output()
 	if err != nil {

@@ -23,6 +23,9 @@ type Plan struct {
 	RemovalCount int
 	// HasOverload adds periods in which nodes are short of CPU.
 	HasOverload bool
+	// NewBinary, unless it is empty, is the release to which the cluster is upgraded. Nodes run either release in all
+	// rounds but the last, in which the upgrade is finalized.
+	NewBinary string
 }
 
 // InjectFaults runs rounds of overlapping faults. A round loses the disks of one failure domain, and the
@@ -32,7 +35,19 @@ func (c *Cluster) InjectFaults(plan Plan, reportHeal func(isLast bool)) error {
 	if err := c.copyRunningDisks(); err != nil {
 		return err
 	}
+	if plan.NewBinary != "" {
+		c.mixReleases(plan.NewBinary, plan.Seed)
+		if err := errors.Join(c.restartEveryOtherNode(), waitUntilSuccess(c.checkRepaired)); err != nil {
+			return err
+		}
+	}
 	for round := 1; round <= plan.RoundCount; round++ {
+		isFinalizing := plan.NewBinary != "" && round == plan.RoundCount
+		if isFinalizing {
+			if err := c.finishRollout(plan.NewBinary); err != nil {
+				return err
+			}
+		}
 		endAt := time.Now().Add(plan.RoundDuration)
 		newInjector := func() *injector { return &injector{c, rand.New(rand.NewPCG(random.Uint64(), 0)), endAt} }
 		diskInjector, removalInjector := newInjector(), newInjector()
@@ -43,6 +58,9 @@ func (c *Cluster) InjectFaults(plan Plan, reportHeal func(isLast bool)) error {
 		}
 		if round <= plan.RemovalCount {
 			sequences = append(sequences, func() error { return removalInjector.removeSite(damaged[0]) })
+		}
+		if isFinalizing {
+			sequences = append(sequences, newInjector().repeatFinalization)
 		}
 		if plan.HasOverload {
 			sequences = append(sequences, newInjector().repeatThrottling, newInjector().repeatThrottling)
@@ -60,6 +78,9 @@ func (c *Cluster) InjectFaults(plan Plan, reportHeal func(isLast bool)) error {
 			return fmt.Errorf("round %d: %w", round, err)
 		}
 		c.logger.Print("repaired")
+	}
+	if plan.NewBinary != "" {
+		return waitUntilSuccess(c.finalizeUpgrade)
 	}
 	return nil
 }

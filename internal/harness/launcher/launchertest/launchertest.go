@@ -2,6 +2,7 @@
 package launchertest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -50,10 +51,10 @@ func SelectSites(t testing.TB, count int) *geography.Map {
 }
 
 // Start returns a writable cluster that ends with the test, which fails if a node exits by itself.
-// It sets config's Binary, Directory and OnExit. Map defaults to four European sites.
+// It sets config's Directory and OnExit. Binary defaults to this build, and Map to four European sites.
 func Start(t testing.TB, config launcher.Config) *launcher.Cluster {
 	t.Helper()
-	config.Binary, config.Directory = GetBinary(t), t.TempDir()
+	config.Binary, config.Directory = cmp.Or(config.Binary, GetBinary(t)), t.TempDir()
 	config.OnExit = func(node *launcher.Node, cause error) { t.Errorf("node %s exited: %v", node.Name, cause) }
 	if config.Map == nil {
 		config.Map = SelectSites(t, defaultSiteCount)

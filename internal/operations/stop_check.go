@@ -1,0 +1,87 @@
+package operations
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
+)
+
+// StopSelection names the nodes that are to stop together.
+type StopSelection struct{ Nodes, Sites, FailureDomains []string }
+
+// CheckStop reports whether every split keeps its quorum while all selected nodes are down.
+func (m *Manager) CheckStop(selection StopSelection, done func(*wire.StopCheck, error)) {
+	if !m.hasCompleteView() {
+		done(nil, fmt.Errorf("node %q is still joining, so it may not know all selected nodes: ask another node", m.Env.Self.Name))
+		return
+	}
+	m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
+		m.collectSites(slices.Concat(reached, unreachable), true, func(collected *collection) {
+			done(checkStop(selection, collected.status.Nodes, collected.dependencies))
+		})
+	})
+}
+
+// checkStop needs only what each node reports about its own stop, which release 0.3.0 does too. If each selected node can stop
+// alone, and none counts on another of them, then no group loses a voter that its quorum was counted with.
+func checkStop(selection StopSelection, nodes []*wire.NodeStatus, dependencies []*wire.StopDependency) (*wire.StopCheck, error) {
+	selected, err := selection.selectNodes(nodes)
+	if err != nil {
+		return nil, err
+	}
+	check := &wire.StopCheck{}
+	for _, node := range nodes {
+		if selected[node.Name] == nil {
+			continue
+		}
+		check.Nodes = append(check.Nodes, node.Name)
+		if node.State != StateUnreachable && !node.SafeToStop {
+			check.Reasons = append(check.Reasons, fmt.Sprintf("a split needs node %q for its quorum", node.Name))
+		}
+	}
+	for _, dependency := range dependencies {
+		for _, name := range dependency.VoterNodes {
+			switch voter := selected[name]; {
+			case voter != nil && selected[dependency.Node] != nil:
+				check.Reasons = append(check.Reasons, fmt.Sprintf("nodes %q and %q have voters of the same split", dependency.Node, name))
+			case voter.GetState() == StateUnreachable:
+				check.Reasons = append(check.Reasons, fmt.Sprintf("node %q did not report, but serves with node %q", name, dependency.Node))
+			}
+		}
+	}
+	slices.Sort(check.Reasons)
+	check.SafeToStop, check.Reasons = len(check.Reasons) == 0, check.Reasons[:min(len(check.Reasons), maxNamedNodes)]
+	return check, nil
+}
+
+// selectNodes returns the selected nodes by name. It refuses a name that selects none, because a typo must not look safe.
+func (s StopSelection) selectNodes(nodes []*wire.NodeStatus) (map[string]*wire.NodeStatus, error) {
+	selected := map[string]*wire.NodeStatus{}
+	for _, kind := range []struct {
+		description string
+		names       []string
+		getName     func(*wire.NodeStatus) string
+	}{
+		{"node", s.Nodes, (*wire.NodeStatus).GetName},
+		{"site", s.Sites, (*wire.NodeStatus).GetSite},
+		{"failure domain", s.FailureDomains, (*wire.NodeStatus).GetFailureDomain},
+	} {
+		for _, name := range kind.names {
+			isFound := false
+			for _, node := range nodes {
+				if kind.getName(node) == name {
+					selected[node.Name], isFound = node, true
+				}
+			}
+			if !isFound {
+				return nil, fmt.Errorf("the cluster has no %s %q", kind.description, name)
+			}
+		}
+	}
+	if len(selected) == 0 {
+		return nil, fmt.Errorf("name at least one node, site or failure domain")
+	}
+	return selected, nil
+}
