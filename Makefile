@@ -31,6 +31,7 @@ test-model:
 	{ command -v spin && command -v cc; } || { $(APT_GET) update && $(APT_GET) install --yes spin gcc libc6-dev; }
 	model/check.sh
 	go run ./model/recovery
+	go run ./model/revival
 
 lint-go: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run

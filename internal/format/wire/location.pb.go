@@ -272,8 +272,13 @@ type Configuration struct {
 	RequestId uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The lost groups that restores have replaced with this one, oldest first. Release 6312968 recorded none.
 	ReplacedGroupIds []uint64 `protobuf:"fixed64,17,rep,packed,name=replaced_group_ids,json=replacedGroupIds,proto3" json:"replaced_group_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A location.Lineage: the revivals of the home shard that preceded the creation, restore, revival or deletion
+	// that this configuration descends from. A home shard lists its own revivals. Releases before 0.4.0 recorded none.
+	Lineage []uint64 `protobuf:"fixed64,18,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// In a home shard with a lineage: the lowest generation that it gives to a new history.
+	MinDocumentGeneration uint64 `protobuf:"varint,19,opt,name=min_document_generation,json=minDocumentGeneration,proto3" json:"min_document_generation,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -409,6 +414,20 @@ func (x *Configuration) GetReplacedGroupIds() []uint64 {
 		return x.ReplacedGroupIds
 	}
 	return nil
+}
+
+func (x *Configuration) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Configuration) GetMinDocumentGeneration() uint64 {
+	if x != nil {
+		return x.MinDocumentGeneration
+	}
+	return 0
 }
 
 // Record is a location record. It is immutable, and its version is
@@ -767,7 +786,7 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\x12,\n" +
-	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\xcb\x04\n" +
+	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\x9d\x05\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
@@ -788,7 +807,9 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\fcopy_holders\x18\x0f \x03(\v2\x14.bivane.wire.v1.NodeR\vcopyHolders\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x10 \x01(\x06R\trequestId\x12,\n" +
-	"\x12replaced_group_ids\x18\x11 \x03(\x06R\x10replacedGroupIds\"~\n" +
+	"\x12replaced_group_ids\x18\x11 \x03(\x06R\x10replacedGroupIds\x12\x18\n" +
+	"\alineage\x18\x12 \x03(\x06R\alineage\x126\n" +
+	"\x17min_document_generation\x18\x13 \x01(\x04R\x15minDocumentGeneration\"~\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +

@@ -89,6 +89,7 @@ type MaintenanceCall struct {
 	//	*MaintenanceCall_Request
 	//	*MaintenanceCall_Inspection
 	//	*MaintenanceCall_ListSites
+	//	*MaintenanceCall_Salvage
 	Operation isMaintenanceCall_Operation `protobuf_oneof:"operation"`
 	// The site at which request enters the fabric. Empty means the node's own.
 	EntrySite     string `protobuf:"bytes,5,opt,name=entry_site,json=entrySite,proto3" json:"entry_site,omitempty"`
@@ -167,6 +168,15 @@ func (x *MaintenanceCall) GetListSites() bool {
 	return false
 }
 
+func (x *MaintenanceCall) GetSalvage() *Salvage {
+	if x != nil {
+		if x, ok := x.Operation.(*MaintenanceCall_Salvage); ok {
+			return x.Salvage
+		}
+	}
+	return nil
+}
+
 func (x *MaintenanceCall) GetEntrySite() string {
 	if x != nil {
 		return x.EntrySite
@@ -192,11 +202,17 @@ type MaintenanceCall_ListSites struct {
 	ListSites bool `protobuf:"varint,4,opt,name=list_sites,json=listSites,proto3,oneof"`
 }
 
+type MaintenanceCall_Salvage struct {
+	Salvage *Salvage `protobuf:"bytes,6,opt,name=salvage,proto3,oneof"`
+}
+
 func (*MaintenanceCall_Request) isMaintenanceCall_Operation() {}
 
 func (*MaintenanceCall_Inspection) isMaintenanceCall_Operation() {}
 
 func (*MaintenanceCall_ListSites) isMaintenanceCall_Operation() {}
+
+func (*MaintenanceCall_Salvage) isMaintenanceCall_Operation() {}
 
 // MaintenanceResult answers a MaintenanceCall.
 type MaintenanceResult struct {
@@ -207,7 +223,8 @@ type MaintenanceResult struct {
 	// For list_sites: the node's wire format, which determines the fields of a document. Earlier releases omit it.
 	WireVersion uint32 `protobuf:"varint,4,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
 	// For list_sites: why the home shards may not list every document, or empty.
-	ListingGap    string `protobuf:"bytes,5,opt,name=listing_gap,json=listingGap,proto3" json:"listing_gap,omitempty"`
+	ListingGap    string         `protobuf:"bytes,5,opt,name=listing_gap,json=listingGap,proto3" json:"listing_gap,omitempty"`
+	Salvage       *SalvageResult `protobuf:"bytes,6,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +292,13 @@ func (x *MaintenanceResult) GetListingGap() string {
 		return x.ListingGap
 	}
 	return ""
+}
+
+func (x *MaintenanceResult) GetSalvage() *SalvageResult {
+	if x != nil {
+		return x.Salvage
+	}
+	return nil
 }
 
 // Inspection finds out whether a group has lost its quorum permanently.
@@ -425,9 +449,12 @@ type Revive struct {
 	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	NextReplicaId uint64 `protobuf:"varint,6,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// Above the generation of every known record of the group.
-	Generation    uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// For the fields of Configuration with these names.
+	Lineage               []uint64 `protobuf:"fixed64,8,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	MinDocumentGeneration uint64   `protobuf:"varint,9,opt,name=min_document_generation,json=minDocumentGeneration,proto3" json:"min_document_generation,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Revive) Reset() {
@@ -509,11 +536,246 @@ func (x *Revive) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Revive) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Revive) GetMinDocumentGeneration() uint64 {
+	if x != nil {
+		return x.MinDocumentGeneration
+	}
+	return 0
+}
+
+// Salvage is one step of `bivane salvage`. A SalvageResult answers it.
+type Salvage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that runs the step. Without one, the step lists the nodes of the cluster.
+	Node *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// An unregistered replica of the key in the enclosing message. Without one, the step lists those after that key.
+	StorageId uint64 `protobuf:"fixed64,2,opt,name=storage_id,json=storageId,proto3" json:"storage_id,omitempty"`
+	// The step returns the replica's stored values after this store key, unless it discards the replica.
+	AfterStoreKey []byte `protobuf:"bytes,3,opt,name=after_store_key,json=afterStoreKey,proto3" json:"after_store_key,omitempty"`
+	Discard       bool   `protobuf:"varint,4,opt,name=discard,proto3" json:"discard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Salvage) Reset() {
+	*x = Salvage{}
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Salvage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Salvage) ProtoMessage() {}
+
+func (x *Salvage) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
+func (*Salvage) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Salvage) GetNode() *Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *Salvage) GetStorageId() uint64 {
+	if x != nil {
+		return x.StorageId
+	}
+	return 0
+}
+
+func (x *Salvage) GetAfterStoreKey() []byte {
+	if x != nil {
+		return x.AfterStoreKey
+	}
+	return nil
+}
+
+func (x *Salvage) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
+}
+
+// SalvageResult answers a Salvage.
+type SalvageResult struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Nodes    []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Replicas []*UnregisteredReplica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Values   []*KeyValue            `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	// Further replicas or values follow.
+	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	// If not empty, why the step has failed.
+	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SalvageResult) Reset() {
+	*x = SalvageResult{}
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SalvageResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SalvageResult) ProtoMessage() {}
+
+func (x *SalvageResult) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SalvageResult.ProtoReflect.Descriptor instead.
+func (*SalvageResult) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SalvageResult) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *SalvageResult) GetReplicas() []*UnregisteredReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *SalvageResult) GetValues() []*KeyValue {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *SalvageResult) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *SalvageResult) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+// UnregisteredReplica describes a replica that a node has set aside.
+type UnregisteredReplica struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	State *ReplicaState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The end of its log.
+	LastTerm      uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnregisteredReplica) Reset() {
+	*x = UnregisteredReplica{}
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnregisteredReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnregisteredReplica) ProtoMessage() {}
+
+func (x *UnregisteredReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnregisteredReplica.ProtoReflect.Descriptor instead.
+func (*UnregisteredReplica) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UnregisteredReplica) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *UnregisteredReplica) GetState() *ReplicaState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *UnregisteredReplica) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *UnregisteredReplica) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 var File_bivane_wire_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
-	" bivane/wire/v1/maintenance.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\xe3\x01\n" +
+	" bivane/wire/v1/maintenance.proto\x12\x0ebivane.wire.v1\x1a\x19bivane/disk/v1/disk.proto\x1a\x1dbivane/wire/v1/location.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1cbivane/wire/v1/request.proto\"\x98\x02\n" +
 	"\x0fMaintenanceCall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.bivane.wire.v1.RequestH\x00R\arequest\x12<\n" +
@@ -521,17 +783,19 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"inspection\x18\x03 \x01(\v2\x1a.bivane.wire.v1.InspectionH\x00R\n" +
 	"inspection\x12\x1f\n" +
 	"\n" +
-	"list_sites\x18\x04 \x01(\bH\x00R\tlistSites\x12\x1d\n" +
+	"list_sites\x18\x04 \x01(\bH\x00R\tlistSites\x123\n" +
+	"\asalvage\x18\x06 \x01(\v2\x17.bivane.wire.v1.SalvageH\x00R\asalvage\x12\x1d\n" +
 	"\n" +
 	"entry_site\x18\x05 \x01(\tR\tentrySiteB\v\n" +
-	"\toperation\"\xdc\x01\n" +
+	"\toperation\"\x95\x02\n" +
 	"\x11MaintenanceResult\x124\n" +
 	"\bresponse\x18\x01 \x01(\v2\x18.bivane.wire.v1.ResponseR\bresponse\x127\n" +
 	"\tdiagnosis\x18\x02 \x01(\v2\x19.bivane.wire.v1.DiagnosisR\tdiagnosis\x12\x14\n" +
 	"\x05sites\x18\x03 \x03(\tR\x05sites\x12!\n" +
 	"\fwire_version\x18\x04 \x01(\rR\vwireVersion\x12\x1f\n" +
 	"\vlisting_gap\x18\x05 \x01(\tR\n" +
-	"listingGap\"T\n" +
+	"listingGap\x127\n" +
+	"\asalvage\x18\x06 \x01(\v2\x1d.bivane.wire.v1.SalvageResultR\asalvage\"T\n" +
 	"\n" +
 	"Inspection\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x16\n" +
@@ -542,7 +806,7 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\bsurvivor\x18\x03 \x01(\tR\bsurvivor\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x04 \x03(\tR\tlostNodes\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xda\x01\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xac\x02\n" +
 	"\x06Revive\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -554,7 +818,27 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation*\x83\x01\n" +
+	"generation\x12\x18\n" +
+	"\alineage\x18\b \x03(\x06R\alineage\x126\n" +
+	"\x17min_document_generation\x18\t \x01(\x04R\x15minDocumentGeneration\"\x94\x01\n" +
+	"\aSalvage\x12(\n" +
+	"\x04node\x18\x01 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x1d\n" +
+	"\n" +
+	"storage_id\x18\x02 \x01(\x06R\tstorageId\x12&\n" +
+	"\x0fafter_store_key\x18\x03 \x01(\fR\rafterStoreKey\x12\x18\n" +
+	"\adiscard\x18\x04 \x01(\bR\adiscard\"\xdc\x01\n" +
+	"\rSalvageResult\x12*\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x14.bivane.wire.v1.NodeR\x05nodes\x12?\n" +
+	"\breplicas\x18\x02 \x03(\v2#.bivane.wire.v1.UnregisteredReplicaR\breplicas\x120\n" +
+	"\x06values\x18\x03 \x03(\v2\x18.bivane.wire.v1.KeyValueR\x06values\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\x12\x18\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\"\x97\x01\n" +
+	"\x13UnregisteredReplica\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.bivane.disk.v1.ReplicaStateR\x05state\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex*\x83\x01\n" +
 	"\tCondition\x12\x14\n" +
 	"\x10CONDITION_INTACT\x10\x00\x12\x17\n" +
 	"\x13CONDITION_UNDECIDED\x10\x01\x12\x17\n" +
@@ -575,30 +859,43 @@ func file_bivane_wire_v1_maintenance_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_maintenance_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_wire_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_bivane_wire_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_bivane_wire_v1_maintenance_proto_goTypes = []any{
-	(Condition)(0),            // 0: bivane.wire.v1.Condition
-	(*MaintenanceCall)(nil),   // 1: bivane.wire.v1.MaintenanceCall
-	(*MaintenanceResult)(nil), // 2: bivane.wire.v1.MaintenanceResult
-	(*Inspection)(nil),        // 3: bivane.wire.v1.Inspection
-	(*Diagnosis)(nil),         // 4: bivane.wire.v1.Diagnosis
-	(*Revive)(nil),            // 5: bivane.wire.v1.Revive
-	(*Request)(nil),           // 6: bivane.wire.v1.Request
-	(*Response)(nil),          // 7: bivane.wire.v1.Response
-	(*Record)(nil),            // 8: bivane.wire.v1.Record
+	(Condition)(0),              // 0: bivane.wire.v1.Condition
+	(*MaintenanceCall)(nil),     // 1: bivane.wire.v1.MaintenanceCall
+	(*MaintenanceResult)(nil),   // 2: bivane.wire.v1.MaintenanceResult
+	(*Inspection)(nil),          // 3: bivane.wire.v1.Inspection
+	(*Diagnosis)(nil),           // 4: bivane.wire.v1.Diagnosis
+	(*Revive)(nil),              // 5: bivane.wire.v1.Revive
+	(*Salvage)(nil),             // 6: bivane.wire.v1.Salvage
+	(*SalvageResult)(nil),       // 7: bivane.wire.v1.SalvageResult
+	(*UnregisteredReplica)(nil), // 8: bivane.wire.v1.UnregisteredReplica
+	(*Request)(nil),             // 9: bivane.wire.v1.Request
+	(*Response)(nil),            // 10: bivane.wire.v1.Response
+	(*Record)(nil),              // 11: bivane.wire.v1.Record
+	(*Node)(nil),                // 12: bivane.wire.v1.Node
+	(*KeyValue)(nil),            // 13: bivane.wire.v1.KeyValue
+	(*ReplicaState)(nil),        // 14: bivane.disk.v1.ReplicaState
 }
 var file_bivane_wire_v1_maintenance_proto_depIdxs = []int32{
-	6, // 0: bivane.wire.v1.MaintenanceCall.request:type_name -> bivane.wire.v1.Request
-	3, // 1: bivane.wire.v1.MaintenanceCall.inspection:type_name -> bivane.wire.v1.Inspection
-	7, // 2: bivane.wire.v1.MaintenanceResult.response:type_name -> bivane.wire.v1.Response
-	4, // 3: bivane.wire.v1.MaintenanceResult.diagnosis:type_name -> bivane.wire.v1.Diagnosis
-	8, // 4: bivane.wire.v1.Inspection.record:type_name -> bivane.wire.v1.Record
-	0, // 5: bivane.wire.v1.Diagnosis.condition:type_name -> bivane.wire.v1.Condition
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9,  // 0: bivane.wire.v1.MaintenanceCall.request:type_name -> bivane.wire.v1.Request
+	3,  // 1: bivane.wire.v1.MaintenanceCall.inspection:type_name -> bivane.wire.v1.Inspection
+	6,  // 2: bivane.wire.v1.MaintenanceCall.salvage:type_name -> bivane.wire.v1.Salvage
+	10, // 3: bivane.wire.v1.MaintenanceResult.response:type_name -> bivane.wire.v1.Response
+	4,  // 4: bivane.wire.v1.MaintenanceResult.diagnosis:type_name -> bivane.wire.v1.Diagnosis
+	7,  // 5: bivane.wire.v1.MaintenanceResult.salvage:type_name -> bivane.wire.v1.SalvageResult
+	11, // 6: bivane.wire.v1.Inspection.record:type_name -> bivane.wire.v1.Record
+	0,  // 7: bivane.wire.v1.Diagnosis.condition:type_name -> bivane.wire.v1.Condition
+	12, // 8: bivane.wire.v1.Salvage.node:type_name -> bivane.wire.v1.Node
+	12, // 9: bivane.wire.v1.SalvageResult.nodes:type_name -> bivane.wire.v1.Node
+	8,  // 10: bivane.wire.v1.SalvageResult.replicas:type_name -> bivane.wire.v1.UnregisteredReplica
+	13, // 11: bivane.wire.v1.SalvageResult.values:type_name -> bivane.wire.v1.KeyValue
+	14, // 12: bivane.wire.v1.UnregisteredReplica.state:type_name -> bivane.disk.v1.ReplicaState
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_maintenance_proto_init() }
@@ -606,12 +903,15 @@ func file_bivane_wire_v1_maintenance_proto_init() {
 	if File_bivane_wire_v1_maintenance_proto != nil {
 		return
 	}
+	file_bivane_disk_v1_disk_proto_init()
 	file_bivane_wire_v1_location_proto_init()
+	file_bivane_wire_v1_migration_proto_init()
 	file_bivane_wire_v1_request_proto_init()
 	file_bivane_wire_v1_maintenance_proto_msgTypes[0].OneofWrappers = []any{
 		(*MaintenanceCall_Request)(nil),
 		(*MaintenanceCall_Inspection)(nil),
 		(*MaintenanceCall_ListSites)(nil),
+		(*MaintenanceCall_Salvage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -619,7 +919,7 @@ func file_bivane_wire_v1_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_maintenance_proto_rawDesc), len(file_bivane_wire_v1_maintenance_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

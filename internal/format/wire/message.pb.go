@@ -40,6 +40,8 @@ type Message struct {
 	//	*Message_Interest
 	//	*Message_PresenceUpdate
 	//	*Message_Revive
+	//	*Message_Salvage
+	//	*Message_SalvageResult
 	//	*Message_Signal
 	//	*Message_Lookup
 	//	*Message_LookupResult
@@ -201,6 +203,24 @@ func (x *Message) GetRevive() *Revive {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Revive); ok {
 			return x.Revive
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetSalvage() *Salvage {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Salvage); ok {
+			return x.Salvage
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetSalvageResult() *SalvageResult {
+	if x != nil {
+		if x, ok := x.Body.(*Message_SalvageResult); ok {
+			return x.SalvageResult
 		}
 	}
 	return nil
@@ -535,6 +555,14 @@ type Message_Revive struct {
 	Revive *Revive `protobuf:"bytes,51,opt,name=revive,proto3,oneof"`
 }
 
+type Message_Salvage struct {
+	Salvage *Salvage `protobuf:"bytes,52,opt,name=salvage,proto3,oneof"`
+}
+
+type Message_SalvageResult struct {
+	SalvageResult *SalvageResult `protobuf:"bytes,53,opt,name=salvage_result,json=salvageResult,proto3,oneof"`
+}
+
 type Message_Signal struct {
 	Signal *Signal `protobuf:"bytes,9,opt,name=signal,proto3,oneof"`
 }
@@ -680,6 +708,10 @@ func (*Message_Interest) isMessage_Body() {}
 func (*Message_PresenceUpdate) isMessage_Body() {}
 
 func (*Message_Revive) isMessage_Body() {}
+
+func (*Message_Salvage) isMessage_Body() {}
+
+func (*Message_SalvageResult) isMessage_Body() {}
 
 func (*Message_Signal) isMessage_Body() {}
 
@@ -1144,7 +1176,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xf0\x13\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xed\x14\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1156,7 +1188,9 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\bdelivery\x18\a \x01(\v2\x18.bivane.wire.v1.DeliveryH\x00R\bdelivery\x126\n" +
 	"\binterest\x18\b \x01(\v2\x18.bivane.wire.v1.InterestH\x00R\binterest\x12I\n" +
 	"\x0fpresence_update\x182 \x01(\v2\x1e.bivane.wire.v1.PresenceUpdateH\x00R\x0epresenceUpdate\x120\n" +
-	"\x06revive\x183 \x01(\v2\x16.bivane.wire.v1.ReviveH\x00R\x06revive\x120\n" +
+	"\x06revive\x183 \x01(\v2\x16.bivane.wire.v1.ReviveH\x00R\x06revive\x123\n" +
+	"\asalvage\x184 \x01(\v2\x17.bivane.wire.v1.SalvageH\x00R\asalvage\x12F\n" +
+	"\x0esalvage_result\x185 \x01(\v2\x1d.bivane.wire.v1.SalvageResultH\x00R\rsalvageResult\x120\n" +
 	"\x06signal\x18\t \x01(\v2\x16.bivane.wire.v1.SignalH\x00R\x06signal\x120\n" +
 	"\x06lookup\x18\n" +
 	" \x01(\v2\x16.bivane.wire.v1.LookupH\x00R\x06lookup\x12C\n" +
@@ -1258,33 +1292,35 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Interest)(nil),          // 12: bivane.wire.v1.Interest
 	(*PresenceUpdate)(nil),    // 13: bivane.wire.v1.PresenceUpdate
 	(*Revive)(nil),            // 14: bivane.wire.v1.Revive
-	(*Signal)(nil),            // 15: bivane.wire.v1.Signal
-	(*Lookup)(nil),            // 16: bivane.wire.v1.Lookup
-	(*LookupResult)(nil),      // 17: bivane.wire.v1.LookupResult
-	(*Hint)(nil),              // 18: bivane.wire.v1.Hint
-	(*OverlayMessage)(nil),    // 19: bivane.wire.v1.OverlayMessage
-	(*Outcome)(nil),           // 20: bivane.wire.v1.Outcome
-	(*Removal)(nil),           // 21: bivane.wire.v1.Removal
-	(*Prepare)(nil),           // 22: bivane.wire.v1.Prepare
-	(*Start)(nil),             // 23: bivane.wire.v1.Start
-	(*QueryBatch)(nil),        // 24: bivane.wire.v1.QueryBatch
-	(*ReportBatch)(nil),       // 25: bivane.wire.v1.ReportBatch
-	(*ComparisonRequest)(nil), // 26: bivane.wire.v1.ComparisonRequest
-	(*StopToken)(nil),         // 27: bivane.wire.v1.StopToken
-	(*UnreachablePeers)(nil),  // 28: bivane.wire.v1.UnreachablePeers
-	(*LagReport)(nil),         // 29: bivane.wire.v1.LagReport
-	(*Reserve)(nil),           // 30: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 31: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 32: bivane.wire.v1.Chunk
-	(*ChunkAck)(nil),          // 33: bivane.wire.v1.ChunkAck
-	(*OperatorRequest)(nil),   // 34: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 35: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 36: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 37: bivane.wire.v1.SurveyResult
-	(*ShardSurvey)(nil),       // 38: bivane.wire.v1.ShardSurvey
-	(*ContentChunk)(nil),      // 39: bivane.wire.v1.ContentChunk
-	(*EarlyRead)(nil),         // 40: bivane.wire.v1.EarlyRead
-	(*Node)(nil),              // 41: bivane.wire.v1.Node
+	(*Salvage)(nil),           // 15: bivane.wire.v1.Salvage
+	(*SalvageResult)(nil),     // 16: bivane.wire.v1.SalvageResult
+	(*Signal)(nil),            // 17: bivane.wire.v1.Signal
+	(*Lookup)(nil),            // 18: bivane.wire.v1.Lookup
+	(*LookupResult)(nil),      // 19: bivane.wire.v1.LookupResult
+	(*Hint)(nil),              // 20: bivane.wire.v1.Hint
+	(*OverlayMessage)(nil),    // 21: bivane.wire.v1.OverlayMessage
+	(*Outcome)(nil),           // 22: bivane.wire.v1.Outcome
+	(*Removal)(nil),           // 23: bivane.wire.v1.Removal
+	(*Prepare)(nil),           // 24: bivane.wire.v1.Prepare
+	(*Start)(nil),             // 25: bivane.wire.v1.Start
+	(*QueryBatch)(nil),        // 26: bivane.wire.v1.QueryBatch
+	(*ReportBatch)(nil),       // 27: bivane.wire.v1.ReportBatch
+	(*ComparisonRequest)(nil), // 28: bivane.wire.v1.ComparisonRequest
+	(*StopToken)(nil),         // 29: bivane.wire.v1.StopToken
+	(*UnreachablePeers)(nil),  // 30: bivane.wire.v1.UnreachablePeers
+	(*LagReport)(nil),         // 31: bivane.wire.v1.LagReport
+	(*Reserve)(nil),           // 32: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 33: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 34: bivane.wire.v1.Chunk
+	(*ChunkAck)(nil),          // 35: bivane.wire.v1.ChunkAck
+	(*OperatorRequest)(nil),   // 36: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 37: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 38: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 39: bivane.wire.v1.SurveyResult
+	(*ShardSurvey)(nil),       // 40: bivane.wire.v1.ShardSurvey
+	(*ContentChunk)(nil),      // 41: bivane.wire.v1.ContentChunk
+	(*EarlyRead)(nil),         // 42: bivane.wire.v1.EarlyRead
+	(*Node)(nil),              // 43: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	8,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1294,47 +1330,49 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	12, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
 	13, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
 	14, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
-	15, // 7: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
-	16, // 8: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
-	17, // 9: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
-	18, // 10: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
-	1,  // 11: bivane.wire.v1.Message.routed:type_name -> bivane.wire.v1.Routed
-	19, // 12: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
-	20, // 13: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
-	21, // 14: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
-	22, // 15: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
-	23, // 16: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
-	24, // 17: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
-	25, // 18: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
-	26, // 19: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
-	27, // 20: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
-	28, // 21: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
-	29, // 22: bivane.wire.v1.Message.lag_report:type_name -> bivane.wire.v1.LagReport
-	30, // 23: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	31, // 24: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	32, // 25: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	33, // 26: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
-	3,  // 27: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
-	4,  // 28: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	5,  // 29: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	6,  // 30: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	34, // 31: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	35, // 32: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	36, // 33: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	37, // 34: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	38, // 35: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
-	39, // 36: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
-	7,  // 37: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
-	40, // 38: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
-	2,  // 39: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	0,  // 40: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	41, // 41: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	5,  // 42: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	15, // 7: bivane.wire.v1.Message.salvage:type_name -> bivane.wire.v1.Salvage
+	16, // 8: bivane.wire.v1.Message.salvage_result:type_name -> bivane.wire.v1.SalvageResult
+	17, // 9: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
+	18, // 10: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
+	19, // 11: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
+	20, // 12: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
+	1,  // 13: bivane.wire.v1.Message.routed:type_name -> bivane.wire.v1.Routed
+	21, // 14: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
+	22, // 15: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
+	23, // 16: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
+	24, // 17: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
+	25, // 18: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
+	26, // 19: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
+	27, // 20: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
+	28, // 21: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
+	29, // 22: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
+	30, // 23: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
+	31, // 24: bivane.wire.v1.Message.lag_report:type_name -> bivane.wire.v1.LagReport
+	32, // 25: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	33, // 26: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	34, // 27: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	35, // 28: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
+	3,  // 29: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
+	4,  // 30: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	5,  // 31: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	6,  // 32: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	36, // 33: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	37, // 34: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	38, // 35: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	39, // 36: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	40, // 37: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
+	41, // 38: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	7,  // 39: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
+	42, // 40: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
+	2,  // 41: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	0,  // 42: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	43, // 43: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	5,  // 44: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1359,6 +1397,8 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_Interest)(nil),
 		(*Message_PresenceUpdate)(nil),
 		(*Message_Revive)(nil),
+		(*Message_Salvage)(nil),
+		(*Message_SalvageResult)(nil),
 		(*Message_Signal)(nil),
 		(*Message_Lookup)(nil),
 		(*Message_LookupResult)(nil),

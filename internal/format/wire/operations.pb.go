@@ -1104,8 +1104,10 @@ type NodeStatus struct {
 	NetworkWarning string `protobuf:"bytes,40,opt,name=network_warning,json=networkWarning,proto3" json:"network_warning,omitempty"`
 	// If not empty, the node is unreachable although it runs, because its connections are refused for this reason.
 	Refusal string `protobuf:"bytes,41,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Replicas that are kept but do not serve, because another document is registered with their ID.
+	// Replicas that are set aside, because their home shards do not register their histories.
 	UnregisteredReplicas uint32 `protobuf:"varint,50,opt,name=unregistered_replicas,json=unregisteredReplicas,proto3" json:"unregistered_replicas,omitempty"`
+	// The first document IDs of those replicas.
+	UnregisteredDocuments []string `protobuf:"bytes,51,rep,name=unregistered_documents,json=unregisteredDocuments,proto3" json:"unregistered_documents,omitempty"`
 	// The newest cluster version that the node's build supports, or 0 if it is unreachable.
 	MaxClusterVersion uint32 `protobuf:"varint,60,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1315,6 +1317,13 @@ func (x *NodeStatus) GetUnregisteredReplicas() uint32 {
 		return x.UnregisteredReplicas
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUnregisteredDocuments() []string {
+	if x != nil {
+		return x.UnregisteredDocuments
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetMaxClusterVersion() uint32 {
@@ -1925,7 +1934,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xc4\a\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xfb\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1954,7 +1963,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x14quarantined_replicas\x18\x1f \x01(\rR\x13quarantinedReplicas\x12'\n" +
 	"\x0fnetwork_warning\x18( \x01(\tR\x0enetworkWarning\x12\x18\n" +
 	"\arefusal\x18) \x01(\tR\arefusal\x123\n" +
-	"\x15unregistered_replicas\x182 \x01(\rR\x14unregisteredReplicas\x12.\n" +
+	"\x15unregistered_replicas\x182 \x01(\rR\x14unregisteredReplicas\x125\n" +
+	"\x16unregistered_documents\x183 \x03(\tR\x15unregisteredDocuments\x12.\n" +
 	"\x13max_cluster_version\x18< \x01(\rR\x11maxClusterVersion\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +

@@ -413,6 +413,11 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Refusal = m.Refusal
 	r.UnregisteredReplicas = m.UnregisteredReplicas
 	r.MaxClusterVersion = m.MaxClusterVersion
+	if rhs := m.UnregisteredDocuments; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnregisteredDocuments = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1636,6 +1641,17 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.UnregisteredDocuments) > 0 {
+		for iNdEx := len(m.UnregisteredDocuments) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnregisteredDocuments[iNdEx])
+			copy(dAtA[i:], m.UnregisteredDocuments[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnregisteredDocuments[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if m.UnregisteredReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnregisteredReplicas))
 		i--
@@ -2794,6 +2810,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.UnregisteredReplicas != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnregisteredReplicas))
+	}
+	if len(m.UnregisteredDocuments) > 0 {
+		for _, s := range m.UnregisteredDocuments {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.MaxClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
@@ -6136,6 +6158,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnregisteredDocuments", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnregisteredDocuments = append(m.UnregisteredDocuments, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)

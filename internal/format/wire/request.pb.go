@@ -1969,6 +1969,8 @@ type ShardCommand struct {
 	Replaced *Record `protobuf:"bytes,15,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// If the key is registered, the owner answers create with its applied record, and logs nothing.
 	IsSpeculative bool `protobuf:"varint,14,opt,name=is_speculative,json=isSpeculative,proto3" json:"is_speculative,omitempty"`
+	// Set by the owner: location.AdmitsClaim decides on updates. Otherwise the rule of release 0.3.0 does.
+	UsesLineage   bool `protobuf:"varint,16,opt,name=uses_lineage,json=usesLineage,proto3" json:"uses_lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2034,6 +2036,13 @@ func (x *ShardCommand) GetReplaced() *Record {
 func (x *ShardCommand) GetIsSpeculative() bool {
 	if x != nil {
 		return x.IsSpeculative
+	}
+	return false
+}
+
+func (x *ShardCommand) GetUsesLineage() bool {
+	if x != nil {
+		return x.UsesLineage
 	}
 	return false
 }
@@ -3811,13 +3820,14 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bRelocate\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x126\n" +
-	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\x88\x02\n" +
+	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xab\x02\n" +
 	"\fShardCommand\x123\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06create\x121\n" +
 	"\x05abort\x18\x02 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x05abort\x125\n" +
 	"\aupdates\x18\x03 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\aupdates\x122\n" +
 	"\breplaced\x18\x0f \x01(\v2\x16.bivane.wire.v1.RecordR\breplaced\x12%\n" +
-	"\x0eis_speculative\x18\x0e \x01(\bR\risSpeculative\"\x1d\n" +
+	"\x0eis_speculative\x18\x0e \x01(\bR\risSpeculative\x12!\n" +
+	"\fuses_lineage\x18\x10 \x01(\bR\vusesLineage\"\x1d\n" +
 	"\tShardRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"J\n" +
 	"\x0eShardBatchRead\x128\n" +

@@ -584,6 +584,7 @@ func (m *ShardCommand) CloneVT() *ShardCommand {
 	r.Abort = m.Abort.CloneVT()
 	r.Replaced = m.Replaced.CloneVT()
 	r.IsSpeculative = m.IsSpeculative
+	r.UsesLineage = m.UsesLineage
 	if rhs := m.Updates; rhs != nil {
 		tmpContainer := make([]*KeyedRecord, len(rhs))
 		for k, v := range rhs {
@@ -2702,6 +2703,18 @@ func (m *ShardCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsesLineage {
+		i--
+		if m.UsesLineage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Replaced != nil {
 		size, err := m.Replaced.MarshalToSizedBufferVT(dAtA[:i])
@@ -4920,6 +4933,9 @@ func (m *ShardCommand) SizeVT() (n int) {
 	if m.Replaced != nil {
 		l = m.Replaced.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UsesLineage {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9303,6 +9319,26 @@ func (m *ShardCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesLineage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesLineage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

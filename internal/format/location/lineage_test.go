@@ -1,0 +1,132 @@
+package location
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+const ownReplicaID = 1
+
+var testLineages = []Lineage{nil, {1}, {2}, {1, 2}}
+
+func TestLineagesArePartiallyOrdered(t *testing.T) {
+	for _, a := range testLineages {
+		for _, b := range testLineages {
+			union := a.Union(b)
+			require.True(t, union.Includes(a) && union.Includes(b) && slices.IsSorted(union))
+			require.Equal(t, a.Includes(b), slices.Equal(union, a))
+			require.Equal(t, a.Includes(b) && !b.Includes(a), a.IsAfter(b))
+		}
+	}
+}
+
+// listConfigurations returns every combination of the fields that the rules read.
+func listConfigurations() (configurations []*wire.Configuration) {
+	for _, lineage := range testLineages {
+		for bits := range uint64(32) {
+			configuration := &wire.Configuration{
+				GroupId: 1 + bits&1, Generation: bits >> 1 & 1, Deleted: bits&4 != 0, Lineage: lineage, NextReplicaId: 3,
+				Members: []*wire.Member{{ReplicaId: ownReplicaID + bits>>3&1}},
+			}
+			if bits&16 != 0 {
+				configuration.ReplacedGroupIds = []uint64{3 - configuration.GroupId}
+			}
+			configurations = append(configurations, configuration)
+		}
+	}
+	return configurations
+}
+
+func TestJudgeReplicaOverItsWholeInput(t *testing.T) {
+	verdictCounts := map[Verdict]int{}
+	for _, own := range listConfigurations() {
+		for _, other := range append(listConfigurations(), nil) {
+			for _, source := range []Source{SourcePeer, SourceClaim, SourceDecision} {
+				for _, evidence := range []Evidence{{other, source, false, false}, {other, source, true, false}, {other, source, true, true}} {
+					verdict := JudgeReplica(own, ownReplicaID, evidence)
+					verdictCounts[verdict]++
+					if problem := checkVerdict(own, evidence, verdict); problem != "" {
+						t.Fatalf("%s: verdict %d for %v with %+v", problem, verdict, own, evidence)
+					}
+				}
+			}
+		}
+	}
+	require.Len(t, verdictCounts, 3)
+}
+
+// checkVerdict returns the property that verdict breaks, or "".
+func checkVerdict(own *wire.Configuration, evidence Evidence, verdict Verdict) string {
+	other, isErased := evidence.Configuration, verdict == VerdictErase
+	isRegistered, isOtherGroup := evidence.Source != SourcePeer && other != nil, own.GroupId != other.GetGroupId()
+	isOtherHistory := evidence.IsRevived && !IsSameHistory(own, other)
+	switch {
+	case isErased && other == nil:
+		return "a free ID erases"
+	case isErased && !isOtherGroup && !other.Deleted && !IsRemoved(other, ownReplicaID):
+		return "a member is erased"
+	case isErased && !evidence.IsRevived && other.Generation < own.Generation:
+		return "an earlier generation erases"
+	case isErased && isOtherHistory && !isRegistered:
+		return "a peer's record of another history erases"
+	case isErased && evidence.IsRevived && !own.Deleted && !GetLineage(other).Includes(GetLineage(own)):
+		return "a record erases a history of whose revivals it did not know"
+	case isErased && isOtherHistory && !other.Deleted && (evidence.IsVoid || isOtherGroup && len(other.ReplacedGroupIds) == 0):
+		return "a live record erases a void disk's replica, or a group that it has not replaced"
+	case verdict == VerdictKeep && isRegistered && isOtherGroup:
+		return "a replica stays beside another registered group"
+	case verdict == VerdictKeep && isRegistered && evidence.IsVoid && own.Generation > other.Generation:
+		return "a void disk keeps a generation that is not registered"
+	case !isErased && isRegistered && evidence.IsRevived && other.Deleted && GetLineage(other).IsAfter(GetLineage(own)):
+		return "a later deletion does not erase"
+	case verdict != VerdictKeep && proto.Equal(own, other) && !own.Deleted && !IsRemoved(own, ownReplicaID):
+		return "a replica's own configuration ends it"
+	default:
+		return ""
+	}
+}
+
+func TestAdmitsClaimOverItsWholeInput(t *testing.T) {
+	for _, claimed := range listConfigurations() {
+		claim := &wire.Record{Configuration: claimed}
+		require.True(t, AdmitsClaim(claim, nil, false))
+		for _, known := range listConfigurations() {
+			registered := &wire.Record{Configuration: known}
+			for _, isRegained := range []bool{false, true} {
+				if !AdmitsClaim(claim, registered, isRegained) {
+					require.False(t, GetLineage(claimed).IsAfter(GetLineage(known)) && !IsSameHistory(claimed, known), "%v, %v", claim, registered)
+					continue
+				}
+				require.False(t, AdmitsClaim(registered, claim, isRegained), "%v and %v replace each other", claim, registered)
+				require.True(t, GetLineage(claimed).Includes(GetLineage(known)), "%v, %v", claim, registered)
+			}
+		}
+	}
+}
+
+func newCreatedRecord(groupID uint64) *wire.Record { return NewRecord(groupID, []*wire.Member{{}}) }
+
+// newLegacyRestoredRecord returns the record of a restore by release 0.2.0, which did not name the lost group.
+func newLegacyRestoredRecord(groupID uint64, lost *wire.Record) *wire.Record {
+	record := NewReplacement(groupID, []*wire.Member{{}}, lost, lost.Configuration.Generation+1)
+	record.Configuration.CreatedByRestore, record.Configuration.ReplacedGroupIds = true, nil
+	return record
+}
+
+func TestRestoreAfterARevivalReplacesTheGroupThatALegacyRestoreReplaced(t *testing.T) {
+	first := newCreatedRecord(1)
+	restored := NewReplacement(3, []*wire.Member{{}}, newLegacyRestoredRecord(2, first), 1000)
+	restored.Configuration.Lineage = Lineage{7}
+	require.True(t, AdmitsClaim(restored, first, false))
+}
+
+func TestLegacyRestoreDoesNotReplaceAnotherDocument(t *testing.T) {
+	for _, isRegained := range []bool{false, true} {
+		require.False(t, AdmitsClaim(newLegacyRestoredRecord(2, newCreatedRecord(1)), newCreatedRecord(3), isRegained))
+	}
+}
