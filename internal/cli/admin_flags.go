@@ -36,7 +36,9 @@ func (f *adminFlags) newClient() (admin.Client, error) {
 	tlsConfig, err := loadClientTLSConfig(f.caFile)
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = tlsConfig
-	return admin.Client{URL: f.url, Token: cmp.Or(f.token, os.Getenv("BIVANE_TOKEN")), HTTP: &http.Client{Transport: transport}}, err
+	return admin.Client{
+		URL: f.url, Token: cmp.Or(f.token, os.Getenv("BIVANE_TOKEN")), HTTP: &http.Client{Transport: transport}, Cookies: &admin.CookieCache{},
+	}, err
 }
 
 // loadClientTLSConfig trusts the authorities in caFile beside the system's. It returns nil without caFile.

@@ -83,7 +83,10 @@ func (n *node) newFabricHandler() http.Handler {
 			problem.Write(w, problem.FromWire(refusal))
 			return
 		}
-		mux.ServeHTTP(w, r)
+		// A maintenance call may only read, which its handler finds out from the body.
+		if r.Method != http.MethodPost || r.URL.Path == admin.PathMaintenanceCall || n.cookie.admitCommand(w, r) {
+			mux.ServeHTTP(w, r)
+		}
 	})
 }
 

@@ -69,6 +69,9 @@ func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, protocol.NewError(protocol.CodeInvalidRequest, "the body is not a MaintenanceCall: %v", err))
 		return
 	}
+	if !isReadOnly(call) && !n.cookie.admitCommand(w, r) {
+		return
+	}
 	result, err := eventloop.Call(r.Context(), n.loop, func(done func(*wire.MaintenanceResult)) {
 		n.fabric.Maintenance().Execute(call, done)
 	})
@@ -81,6 +84,12 @@ func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 	for _, part := range encodeResult(result) {
 		_, _ = output.Write(part) // The command reports an incomplete body.
 	}
+}
+
+// isReadOnly lists the calls of a backup and of a diagnosis, so any other call needs the admin cookie.
+func isReadOnly(call *wire.MaintenanceCall) bool {
+	read, inspection := call.GetRequest().GetRead(), call.GetInspection()
+	return call.GetListSites() || call.GetRequest().GetShardList() != nil || read != nil && !read.Create || inspection != nil && !inspection.Revive
 }
 
 // encodeResult returns the encoding of result in parts, without a copy of its snapshot's data. That data

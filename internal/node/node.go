@@ -61,6 +61,7 @@ type node struct {
 	gateway    *gateway.Gateway
 	state      publishedState
 	access     accessState
+	cookie     adminCookie
 
 	peerListener              net.Listener
 	clientServer, adminServer *httpServer
@@ -123,7 +124,8 @@ func (n *node) serveUntil(ctx context.Context, loadPlatform PlatformLoader) erro
 		return err
 	}
 	for _, step := range []func(context.Context) error{
-		n.readDescriptorLimit, n.loadIdentity, n.bindPorts, setPlatform, n.startAdminServer, n.openStore, n.startFabric, n.startGateway,
+		n.readDescriptorLimit, n.loadIdentity, n.bindPorts, setPlatform, n.startAdminServer, n.openStore, n.loadAdminCookie,
+		n.startFabric, n.startGateway,
 	} {
 		if err := step(ctx); ctx.Err() != nil {
 			return nil

@@ -1,17 +1,15 @@
 package cluster_test
 
 import (
-	"errors"
+	"fmt"
 	"net/http"
 	"os"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/node/admin"
 )
 
@@ -98,12 +96,42 @@ func TestCutOffNodeThatMissedTheStartOfTokensTakesNoRemoval(t *testing.T) {
 	// The only running node with keys is paused, so node-2 cannot learn of them.
 	require.NoError(t, d.startNode(0, 0).Process.Signal(syscall.SIGSTOP))
 	d.startNode(2, 0, withoutTokenKeys)
-	output, _ := runBivane(t, d.directory, "node", "remove", "--lost", "--force", "node-1", "--admin-url=http://"+d.getAddress(2, adminPort))
-	var symptom error
-	if strings.Contains(output, `Removed node "node-1"`) {
-		symptom = errors.New("node-1 was removed without a token")
+	// The caller cannot read data_dir.
+	cookie := d.takeCookie(2)
+	remove := []string{"node", "remove", "--lost", "--force", "node-1", "--admin-url=http://" + d.getAddress(2, adminPort)}
+	requireRefusal(t, admin.CookieFileName, d.directory, remove...)
+	requireRefusal(t, admin.CookieFileName, d.directory, append(remove, "--token", cookie+"A")...)
+	require.Contains(t, requireSuccess(t, d.directory, append(remove, "--token", cookie)...), `Removed node "node-1"`)
+}
+
+// takeCookie returns the admin cookie of a machine, and deletes its file.
+func (d *deployment) takeCookie(machine int) string {
+	name := fmt.Sprintf("data-%d/%s", machine, admin.CookieFileName)
+	cookie, err := os.ReadFile(d.getPath(name))
+	require.NoError(d.t, err)
+	d.removeFiles(name)
+	return string(cookie)
+}
+
+func TestNodeWithoutKeysRequiresItsCookieOnlyToChangeState(t *testing.T) {
+	d := prepareStoppedClusterWithoutTokens(t)
+	d.removeFiles("data-0")
+	for machine := range 3 {
+		d.startNode(machine, 1, withoutTokenKeys)
 	}
-	knownbug.ExpectFailure(t, symptom)
+	d.waitUntilWritable(0)
+	adminURL := "--admin-url=http://" + d.getAddress(0, adminPort)
+	requireSuccess(t, d.directory, "node", "drain", "--cancel", "node-1", adminURL)
+	information, err := os.Stat(d.getPath("data-0/" + admin.CookieFileName))
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), information.Mode())
+
+	d.takeCookie(0)
+	requireSuccess(t, d.directory, "status", adminURL)
+	requireSuccess(t, d.directory, "backup", "all.backup", adminURL)
+	for _, command := range [][]string{{"init"}, {"node", "drain", "--cancel", "node-1"}, {"restore", "all.backup"}} {
+		requireRefusal(t, admin.CookieFileName, d.directory, append(command, adminURL)...)
+	}
 }
 
 func TestNodeThatMissedTheStartOfTokensServesNothing(t *testing.T) {

@@ -179,10 +179,10 @@ func testLocationAndSites(t *testing.T, cluster *launcher.Cluster) {
 
 func testAdminParameters(t *testing.T, cluster *launcher.Cluster) {
 	node := cluster.Nodes()[0]
-	response, err := http.Post(node.AdminURL+admin.PathDrain+"?dry_run=true", "", strings.NewReader(fmt.Sprintf(`{"node": %q}`, node.Name)))
-	require.NoError(t, err)
-	defer response.Body.Close()
-	require.Equal(t, http.StatusBadRequest, response.StatusCode)
+	err := node.Admin().Call(t.Context(), http.MethodPost, admin.PathDrain+"?dry_run=true", admin.Target{Node: node.Name}, nil)
+	var refusal *admin.Error
+	require.ErrorAs(t, err, &refusal)
+	require.Equal(t, http.StatusBadRequest, refusal.Status)
 }
 
 func TestRequestWithoutQuorumGetsRetryableError(t *testing.T) {

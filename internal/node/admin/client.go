@@ -20,6 +20,8 @@ type Client struct {
 	URL, Token string
 	// HTTP defaults to http.DefaultClient.
 	HTTP *http.Client
+	// Cookies is optional. Without it, each command that needs the node's cookie is sent twice.
+	Cookies *CookieCache
 }
 
 // Error is a node's refusal of a request.
@@ -41,7 +43,7 @@ func (c Client) Call(ctx context.Context, method, path string, body, result any)
 			return err
 		}
 	}
-	response, err := c.sendRequest(ctx, method, path, &encoded)
+	response, err := c.sendRequest(ctx, method, path, encoded.Bytes())
 	if err != nil {
 		return err
 	}
@@ -65,21 +67,37 @@ func readRefusal(response *http.Response) *Error {
 }
 
 // sendRequest returns a successful response, whose body the caller closes.
-func (c Client) sendRequest(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, body)
+func (c Client) sendRequest(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
+	cache, token := cmp.Or(c.Cookies, &CookieCache{}), c.Token
+	if cookie := cache.cookie.Load(); cookie != nil {
+		token = *cookie
+	}
+	for isRepeated := false; ; isRepeated = true {
+		response, err := c.sendWithToken(ctx, method, path, body, token)
+		if err != nil || response.StatusCode < http.StatusMultipleChoices {
+			return response, err
+		}
+		refusal := readRefusal(response)
+		response.Body.Close()
+		cookie, err := readRequestedCookie(response)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", refusal, err)
+		}
+		if cookie == "" || isRepeated {
+			return nil, refusal
+		}
+		token = cookie
+		cache.cookie.Store(&cookie)
+	}
+}
+
+func (c Client) sendWithToken(ctx context.Context, method, path string, body []byte, token string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	if c.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.Token)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode >= http.StatusMultipleChoices {
-		defer response.Body.Close()
-		return nil, readRefusal(response)
-	}
-	return response, nil
+	return cmp.Or(c.HTTP, http.DefaultClient).Do(request)
 }

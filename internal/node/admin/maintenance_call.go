@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -18,7 +17,7 @@ func (c Client) CallMaintenance(ctx context.Context, call *wire.MaintenanceCall)
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.sendRequest(ctx, http.MethodPost, PathMaintenanceCall, bytes.NewReader(encoded))
+	response, err := c.sendRequest(ctx, http.MethodPost, PathMaintenanceCall, encoded)
 	if err != nil {
 		return nil, err
 	}
