@@ -42,13 +42,13 @@ type selection struct {
 	remainingDomainCount int
 	// reachedSites includes the local site.
 	reachedSites []*overlay.Site
-	// isCutOff is true if this node knows other sites, and reaches none of them.
-	isCutOff bool
+	// siteCount includes the unreachable sites.
+	siteCount int
 }
 
 func (m *Manager) resolveTarget(target *wire.Target, done func(selection)) {
 	m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
-		selected := selection{target: target, reachedSites: reached, isCutOff: len(reached) == 1 && len(unreachable) > 0}
+		selected := selection{target: target, reachedSites: reached, siteCount: len(reached) + len(unreachable)}
 		sites := slices.Concat(reached, unreachable)
 		for _, site := range sites {
 			for _, node := range site.Nodes() {

@@ -17,7 +17,7 @@ type RemovalMode string
 const (
 	// RemoveDrained requires that each node of the target is draining and has no replica.
 	RemoveDrained RemovalMode = "drained"
-	// RemoveLost requires that no node of the target answers.
+	// RemoveLost requires that this node reaches a majority of the sites, and that none of them reaches the target.
 	RemoveLost RemovalMode = "lost"
 	// RemoveForced verifies nothing, not even that the name exists.
 	RemoveForced RemovalMode = "forced"
@@ -36,8 +36,13 @@ func (m *Manager) Remove(target *wire.Target, mode RemovalMode, done func(error)
 	}
 	viewError := m.checkCompleteView(target)
 	m.resolveTarget(target, func(selected selection) {
-		// A node that has restarted as the last of its cluster cannot join, and still knows the sites.
-		if viewError != nil && (mode != RemoveLost || !selected.isCutOff) {
+		// Without a majority, a partition looks exactly like the loss of the other sites.
+		if reachedCount := len(selected.reachedSites); mode == RemoveLost && 2*reachedCount <= selected.siteCount {
+			done(fmt.Errorf("this node reaches only %d of %d sites, so it may be the one that is cut off: run the command at another site, "+
+				"or use --lost --force if %s is gone", reachedCount, selected.siteCount, DescribeTarget(target)))
+			return
+		}
+		if viewError != nil {
 			if mode == RemoveLost && len(selected.reachedSites) == 1 {
 				viewError = fmt.Errorf("%w; if no other site is left and the name is right, use --lost --force", viewError)
 			}

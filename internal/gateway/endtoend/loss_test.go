@@ -108,7 +108,7 @@ func TestLostDocumentsAreReportedAndThenRestoredOrDeleted(t *testing.T) {
 	require.Regexp(t, `document "restored" +unreachable +`+holders[0].Name, runCommand(t, cluster, "status"))
 
 	for _, node := range holders {
-		runCommand(t, cluster, "site", "remove", "--lost", node.Site)
+		runCommand(t, cluster, "site", "remove", "--lost", "--force", node.Site)
 	}
 	requireMetricSums(t, others, map[string]int{"lost_documents": 2})
 	// Some home shards had a majority on those nodes too.

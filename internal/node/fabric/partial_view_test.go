@@ -2,13 +2,13 @@ package fabric_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
@@ -52,11 +52,18 @@ func TestCutOffSiteDoesNotRemoveARunningSiteAsLost(t *testing.T) {
 		return (from.Self.Site == operatorSite) != (to.Self.Site == operatorSite)
 	})
 	c.RunFor(10 * time.Second)
-	var symptom error
-	if c.removeTarget(&wire.Target{Site: getSiteName(1)}, operations.RemoveLost) == nil {
-		symptom = errors.New("a running site was removed without force")
+	require.ErrorContains(t, c.removeTarget(&wire.Target{Site: getSiteName(1)}, operations.RemoveLost), "reaches only 1 of 4 sites")
+}
+
+func TestRemovalAsLostNeedsAMajorityOfSites(t *testing.T) {
+	c := newSizedCluster(t, 4, 3)
+	for _, node := range slices.Concat(c.getSiteNodes(1), c.getSiteNodes(2)) {
+		node.Crash()
 	}
-	knownbug.ExpectFailure(t, symptom)
+	c.RunFor(10 * time.Second)
+	require.ErrorContains(t, c.removeTarget(&wire.Target{Site: getSiteName(1)}, operations.RemoveLost), "reaches only 2 of 4 sites")
+	require.NoError(t, c.removeTarget(&wire.Target{Site: getSiteName(1)}, operations.RemoveForced))
+	require.NoError(t, c.removeTarget(&wire.Target{Site: getSiteName(2)}, operations.RemoveLost))
 }
 
 func TestNodeThatRefusesEveryConnectionIsNotRemovedAsLost(t *testing.T) {
@@ -83,7 +90,8 @@ func TestLastNodeRemovesLostSitesAfterItsRestart(t *testing.T) {
 	c.Nodes()[0].Start()
 	c.RunFor(10 * time.Second)
 	require.True(t, c.collectStatus().Partial)
-	require.NoError(t, c.removeTarget(&wire.Target{Site: getSiteName(2)}, operations.RemoveLost))
+	require.ErrorContains(t, c.removeTarget(&wire.Target{Site: getSiteName(2)}, operations.RemoveLost), "--lost --force")
+	require.NoError(t, c.removeTarget(&wire.Target{Site: getSiteName(2)}, operations.RemoveForced))
 }
 
 func TestLastNodeNamesForceForASiteThatItDoesNotKnow(t *testing.T) {
@@ -95,7 +103,7 @@ func TestLastNodeNamesForceForASiteThatItDoesNotKnow(t *testing.T) {
 	c.Nodes()[0].Start()
 	c.RunFor(10 * time.Second)
 	for siteIndex := 1; siteIndex < 4; siteIndex++ {
-		require.NoError(t, c.removeTarget(&wire.Target{Site: getSiteName(siteIndex)}, operations.RemoveLost))
+		require.NoError(t, c.removeTarget(&wire.Target{Site: getSiteName(siteIndex)}, operations.RemoveForced))
 	}
 	require.ErrorContains(t, c.removeTarget(&wire.Target{Site: "unknown"}, operations.RemoveLost), "--lost --force")
 }
@@ -146,7 +154,7 @@ func TestWipedOnlySeedReportsNoPartialViewAsTheClusters(t *testing.T) {
 			err := c.removeTarget(target, operations.RemoveLost)
 			require.Error(c.t, err)
 			if !getFabric(c.getOperatorNode()).IsReady() {
-				require.Regexp(c.t, "still joining|refuses this one", err.Error())
+				require.Regexp(c.t, "still joining|refuses this one|reaches only", err.Error())
 			}
 			return getFabric(c.getOperatorNode()).IsReady()
 		},

@@ -188,7 +188,7 @@ func (f *activeFault) removeTargets(ctx context.Context) error {
 		noun = "node"
 	}
 	for _, target := range f.Targets {
-		if _, err := f.runner.cluster.RunCommand(ctx, noun, "remove", "--lost", target); err != nil {
+		if _, err := f.runner.cluster.RunCommand(ctx, noun, "remove", "--lost", "--force", target); err != nil {
 			return err
 		}
 	}
