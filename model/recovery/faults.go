@@ -172,10 +172,12 @@ func (m *model) emitDiskFaults(s *state, subject int) {
 	}
 }
 
-// isWithinTokenBound is false if all holders of the token on restored, among its members, are fenced nodes.
+// isWithinTokenBound is false if restored is of a home shard with three voters, and all holders of its token,
+// among its members, are fenced nodes. It then sees exactly what a planned restart during an outage shows.
 func (m *model) isWithinTokenBound(s *state, restored *disk) bool {
 	holders := restored.tokenHolders & s.entries[restored.applied].members
-	return m.exceedsTokenBound || holders == 0 || holders&^m.listFencedNodes(s) != 0
+	hasThreeShardVoters := m.isShard && s.entries[restored.applied].oldVoters.countNodes() <= 3
+	return !hasThreeShardVoters || m.exceedsTokenBound || holders == 0 || holders&^m.listFencedNodes(s) != 0
 }
 
 // emitRemovals removes subject from the cluster, drained or not. From then on any survey counts it as

@@ -101,10 +101,10 @@ func (m *model) checkLiveness(s *state) violation {
 					return blockedInRegion
 				}
 			}
-			// Without the home shard, one voter is down while another one has a planned restart.
+			// One voter is down while another one has a planned restart.
 			m.scratch = *s
 			m.performCleanStop(&m.scratch, restarted, survivors&^makeSingleton(restarted))
-			if !m.canBecomeWritable(&m.scratch, survivors, false) {
+			if !m.canBecomeWritable(&m.scratch, survivors, true) {
 				return blockedAfterStop
 			}
 		}

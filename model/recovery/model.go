@@ -30,6 +30,7 @@ type rules struct {
 	readsHomeShardFirst, rejectsLostAnswers, acceptsQuorumOfAnswers                           bool
 	omitsMinimum, omitsSpentVote, gossipsAppliedIndex, omitsShardIndexInAnswers               bool
 	acceptsAnyTokenHolder, acceptsRecoveringHolder                                            bool
+	trustsTokenHolders, omitsJoiningHolders                                                   bool
 	omitsStoredQuorum, omitsNewestQuorum                                                      bool
 	omitsTokenBinding, issuesTokenBeforeRecovery                                              bool
 	omitsSoleVoterRead, acceptsNoTokenHolder, keepsStoredToken, countsRejoinedHolders         bool
@@ -101,7 +102,7 @@ type scope struct {
 	keepsRemovedRunning bool
 	// allowsForeignHolders leaves tokens with nodes outside the group too, as the node's other groups do.
 	allowsForeignHolders, allowsIntents bool
-	// exceedsTokenBound restores a stopped disk although only fenced processes hold its token.
+	// exceedsTokenBound restores a stopped disk of a home shard of three although only fenced processes hold its token.
 	// exemptsEarlyRemoval does not count a node that was removed before a move, even if it took part in it.
 	exceedsTokenBound, exemptsEarlyRemoval bool
 	// startsInFirstRelease begins with the moves of the first release, and allows one upgrade unless postponesUpgrade is set.

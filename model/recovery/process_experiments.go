@@ -24,6 +24,15 @@ var shardMovePrefix = []string{
 // removedCandidatePrefix removes the outgoing voter C while it campaigns with the end of the joint configuration in its log.
 var removedCandidatePrefix = slices.Concat(stayingLeaderPrefix, []string{"A proposes #5", "A replicates up to #5.* to C", "C campaigns", "FAULT: C is removed"})
 
+// These leave the token of A, or of C, only with processes that are then removed or superseded and keep running.
+var (
+	removedHolderPrefix       = []string{"A stops cleanly.* with C and", "FAULT: C is removed"}
+	clonedHolderPrefix        = []string{"A stops cleanly.* with C and", "FAULT: a second process of C"}
+	removedShardHoldersPrefix = []string{
+		"C stops cleanly.* with AB and", "FAULT: A is removed", "C learns the removal of A", "C recovers", "FAULT: B is removed",
+	}
+)
+
 // listProcessExperiments returns the experiments on slow surveys, sole voters, two processes of one node,
 // removed nodes that keep running, replacement on the same node, intents, and surveys with fewer answers.
 func listProcessExperiments() (experiments []experiment) {
@@ -92,8 +101,20 @@ func listProcessExperiments() (experiments []experiment) {
 	addSearch("ablation: rule 9, a removal does not restart a survey", removedScope, duplicateLeader, func(r *rules) { r.keepsAnswersAtRemoval = true }, removedCandidatePrefix...)
 	addSearch("final, removed node runs", removedScope, "", keepRules, removedCandidatePrefix...)
 	const tokenScope = " rollbacks=1 stops=1 no-crashes narrow no-home-lag"
-	addSearch("beyond the bound: a removed token holder runs", "ABC>ABD removals=1 removed-runs exceed-token-bound"+tokenScope, obsoleteOwner, keepRules)
-	addSearch("beyond the bound: a superseded token holder runs", "ABC>ABD cloned=C clones=1 exceed-token-bound"+tokenScope, obsoleteOwner, keepRules)
+	const removedHolderScope = "ABC>ABD removals=1 removed-runs rollbacks=1 stops=1 no-crashes narrow"
+	const clonedHolderScope = "ABC>ABD cloned=C clones=1 rollbacks=1 stops=1 no-crashes narrow"
+	const removedShardHoldersScope = "ABCDE>CDE shard removals=2 removed-runs exceed-voter-bound exceed-shard-bound" + tokenScope
+	trustHolders := func(r *rules) { r.trustsTokenHolders = true }
+	for index, scopeText := range []string{removedHolderScope, clonedHolderScope} {
+		prefix := [][]string{removedHolderPrefix, clonedHolderPrefix}[index]
+		addSearch("ablation: rule 7, the holders suffice", scopeText, obsoleteOwner, trustHolders, prefix...)
+		addSearch("ablation: rule 7, joining members need not be holders", scopeText, obsoleteOwner, func(r *rules) { r.omitsJoiningHolders = true }, prefix...)
+		addSearch("final, fenced token holder runs", scopeText, "", keepRules, prefix...)
+	}
+	addSearch("ablation: rule 7, the holders of a home shard suffice", removedShardHoldersScope, obsoleteOwner, trustHolders, removedShardHoldersPrefix...)
+	addSearch("final, fenced token holders run", removedShardHoldersScope, "", keepRules, removedShardHoldersPrefix...).checksOnlySafety = true
+	addSearch("beyond the bound: a removed token holder of a home shard of three runs", "ABC>ABD shard removals=1 removed-runs exceed-token-bound"+tokenScope,
+		obsoleteOwner, keepRules, removedHolderPrefix...)
 	addSearch("beyond the bound: an old disk while a removed voter runs", "ABC one-survivor terms=1 removals=1 removed-runs rollbacks=1", obsoleteOwner, keepRules)
 	addSearch("beyond the bound: a removed node takes part in a shard's move", "ABC>ABD shard removals=1 removed-runs rollbacks=1 no-crashes exceed-removal-bound", obsoleteOwner, keepRules)
 

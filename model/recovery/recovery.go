@@ -144,8 +144,8 @@ func (m *model) queryPeer(s *state, asker, peer int) {
 	}
 }
 
-// canResumeByToken is rule 7.
-func (m *model) canResumeByToken(s *state, asker int) bool {
+// isTokenConfirmed is the part of rule 7 that the holders decide.
+func (m *model) isTokenConfirmed(s *state, asker int) bool {
 	n, holders := &s.nodes[asker], s.listTokenHolders(asker)
 	current := &n.survey
 	acceptors := holders & current.acceptors
@@ -165,6 +165,36 @@ func (m *model) canResumeByToken(s *state, asker int) bool {
 	acceptors |= makeSingleton(asker)
 	return (m.omitsStoredQuorum || s.entries[n.applied].hasQuorum(acceptors)) &&
 		(m.omitsNewestQuorum || s.entries[current.newest].hasQuorum(acceptors))
+}
+
+// canResumeByToken is rule 7. It reads the home shard if the holders may all be removed or superseded processes.
+func (m *model) canResumeByToken(s *state, asker int) bool {
+	current := &s.nodes[asker].survey
+	if !m.isTokenConfirmed(s, asker) {
+		return false
+	}
+	newest := &s.entries[current.newest]
+	unconfirmed := newest.members &^ current.intact &^ makeSingleton(asker)
+	switch {
+	case unconfirmed == 0 || m.trustsTokenHolders:
+		return true
+	case m.isShard:
+		return m.countDomains(unconfirmed&newest.getVoters()) <= 1
+	case !m.isHomeReachable || m.mayHaveMissedMoveEnd(s, asker):
+		return false
+	}
+	m.learnRecord(s, asker, s.homeRecord, true)
+	return s.nodes[asker].replicaID != noEntry && m.isTokenConfirmed(s, asker) && !m.mayHaveMissedMoveEnd(s, asker)
+}
+
+// mayHaveMissedMoveEnd reports whether an earlier boot of asker could have finished the move in the newest configuration
+// with the unconfirmed voters alone. The home shard need not know of that, but a joining token holder has seen that boot.
+func (m *model) mayHaveMissedMoveEnd(s *state, asker int) bool {
+	current := &s.nodes[asker].survey
+	newest := &s.entries[current.newest]
+	joining := newest.members &^ newest.oldVoters &^ makeSingleton(asker)
+	return !m.omitsJoiningHolders && newest.kind != kindRetired && joining&^s.listTokenHolders(asker) != 0 &&
+		newest.oldVoters&^current.intact&^makeSingleton(asker) != 0
 }
 
 func (m *model) hasRequiredAnswers(s *state, asker int) bool {
@@ -231,12 +261,16 @@ func (m *model) needsHomeShardRead(s *state, asker int) bool {
 func (m *model) concludeSurvey(s *state, asker int) string {
 	n := &s.nodes[asker]
 	current := &n.survey
+	known := current.newest
 	if m.canResumeByToken(s, asker) {
 		token, holders := n.token, n.tokenHolders
 		if n.markRecovered(); m.keepsStoredToken {
 			n.token, n.tokenHolders = token, holders
 		}
 		return "%n resumes by its token with answers from %s"
+	}
+	if current.newest != known {
+		return "%n learns a newer configuration from the home shard"
 	}
 	if !m.hasRequiredAnswers(s, asker) {
 		return ""

@@ -72,7 +72,7 @@ func (l *lastStop) isHolder(member *wire.Member) bool {
 	return found
 }
 
-// isConfirmed is rule 7: it reports whether answers prove that no boot has used the replica with state
+// isConfirmed reports whether the holders in answers know of no boot that has used the replica with state
 // since the stop. Such a boot had to query every holder, which would now refuse the token. The quorums
 // show that the group has not moved on to members that could have let it recover without the holders.
 func (l *lastStop) isConfirmed(state *wire.ReplicaState, newest *wire.Configuration, answers round) bool {
@@ -93,16 +93,69 @@ func (l *lastStop) isConfirmed(state *wire.ReplicaState, newest *wire.Configurat
 	return location.HasQuorum(stored, isCounted) && location.HasQuorum(newest, isCounted)
 }
 
+// tokenVerdict says what a replica still needs in order to resume by its token.
+type tokenVerdict uint8
+
+const (
+	tokenInsufficient tokenVerdict = iota
+	tokenNeedsHomeRead
+	tokenSufficient
+)
+
+// evaluateToken is rule 7. The holders alone prove nothing while a member is silent, because they may be removed
+// or superseded processes that still run. A later boot can then have replaced them with the help of that member.
+func (l *lastStop) evaluateToken(key string, state *wire.ReplicaState, newest *wire.Configuration, answers round) tokenVerdict {
+	if !l.isConfirmed(state, newest, answers) {
+		return tokenInsufficient
+	}
+	var hasUnconfirmedMember, hasUnconfirmedOldVoter, hasUnawareJoiner bool
+	unconfirmedDomains := map[string]bool{}
+	for _, member := range newest.Members {
+		if member.ReplicaId == state.ReplicaId {
+			continue
+		}
+		isJoining := member.Role == wire.Role_ROLE_LEARNER || member.Role == wire.Role_ROLE_INCOMING
+		isStored := member.ReplicaId < state.Record.Configuration.NextReplicaId
+		hasUnawareJoiner = hasUnawareJoiner || isJoining && (!isStored || !l.isHolder(member))
+		if answers.findReport(member.ReplicaId).GetIntact() {
+			continue
+		}
+		hasUnconfirmedMember = true
+		if location.IsVoter(member) {
+			unconfirmedDomains[member.Node.FailureDomain] = true
+			hasUnconfirmedOldVoter = hasUnconfirmedOldVoter || !isJoining
+		}
+	}
+	switch isShard := location.IsShardKey(key); {
+	case !hasUnconfirmedMember, isShard && len(unconfirmedDomains) <= 1:
+		return tokenSufficient
+	case isShard:
+		// No other group registers the moves of a home shard.
+		return tokenInsufficient
+	case hasUnconfirmedOldVoter && hasUnawareJoiner:
+		// The home shard knows that a move has begun, but need not know that a later boot has finished it.
+		// That boot would have queried every learner in the stored configuration.
+		return tokenInsufficient
+	default:
+		return tokenNeedsHomeRead
+	}
+}
+
 // resumeByToken ends the recovery of a replica that was intact at a clean stop, as soon as the answers
 // allow it. The survey then continues as a comparison.
-func (s *survey) resumeByToken() {
+func (s *survey) resumeByToken(required round) {
 	stop := &s.lastStop
 	if stop.record == nil || s.state.RecoveredBootId != stop.record.BootId || !s.engine.HasReachedMinimum(s.key, s.state) {
 		return
 	}
 	s.queryMembers(s.state.Record.Configuration)
-	if stop.isConfirmed(s.state, s.newest.Configuration, s.round) {
+	switch verdict := stop.evaluateToken(s.key, s.state, s.newest.Configuration, s.round); {
+	case verdict == tokenSufficient, verdict == tokenNeedsHomeRead && s.phase == phaseHomeRead:
 		s.forgetRecovery(s.key)
 		s.engine.ResumeReplica(s.key, s.state)
+	case verdict == tokenNeedsHomeRead && s.phase == phaseQuerying && slices.ContainsFunc(required, (*answer).isMissing):
+		// The read does not wait for the missing answers, because a query to a machine that is down takes seconds to fail.
+		s.recordObstacle(obstacle{cause: causeHomeShard})
+		s.readHomeShard()
 	}
 }

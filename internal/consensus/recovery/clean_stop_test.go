@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -48,6 +49,47 @@ func TestTokenConfirmation(t *testing.T) {
 				}})
 			}
 			require.Equal(t, c.isConfirmed, stop.isConfirmed(state, newConfiguration(c.newest), answers))
+		})
+	}
+}
+
+// Replica 1 presents its token. Each member is a role, which is in lower case unless it answers intact.
+func TestTokenVerdict(t *testing.T) {
+	roles := map[string]wire.Role{"L": wire.Role_ROLE_LEARNER, "I": wire.Role_ROLE_INCOMING, "O": wire.Role_ROLE_OUTGOING, "R": wire.Role_ROLE_RETIRED}
+	document, shard := location.DocumentKey("notes"), location.ShardKey(0)
+	for name, c := range map[string]struct {
+		key, members string
+		// storedCount is the number of members that the replica's own configuration has.
+		storedCount int
+		expected    tokenVerdict
+	}{
+		"all members are intact":                     {document, "VVV", 3, tokenSufficient},
+		"a voter is silent":                          {document, "VVv", 3, tokenNeedsHomeRead},
+		"a retired voter is silent":                  {document, "VVVr", 4, tokenNeedsHomeRead},
+		"an incoming voter is silent":                {document, "VVOi", 4, tokenNeedsHomeRead},
+		"a silent voter and a learner that holds":    {document, "VVvL", 4, tokenNeedsHomeRead},
+		"a silent voter and an unknown learner":      {document, "VVvL", 3, tokenInsufficient},
+		"a silent voter and a silent learner":        {document, "VVvl", 4, tokenInsufficient},
+		"one silent voter of a home shard":           {shard, "VVVVv", 5, tokenSufficient},
+		"one silent voter of a home shard of three":  {shard, "VVv", 3, tokenSufficient},
+		"a silent voter and learner of a home shard": {shard, "VVVVvl", 6, tokenSufficient},
+		"two silent voters of a home shard":          {shard, "VVVvv", 5, tokenInsufficient},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const nodeNames = "ABCDEF"
+			newest, stop := newConfiguration(nodeNames[:len(c.members)]), lastStop{record: &wire.CleanStop{}}
+			var answers round
+			for index, member := range newest.Members[1:] {
+				role := c.members[index+1 : index+2]
+				member.Role, member.Node.FailureDomain = roles[strings.ToUpper(role)], member.Node.Name
+				if role == strings.ToUpper(role) {
+					stop.record.Holders = append(stop.record.Holders, member.Node.Name)
+					answers = append(answers, &answer{member: member, report: &wire.Report{AcceptsToken: true, Intact: true}})
+				}
+			}
+			stored := &wire.Configuration{Members: newest.Members[:c.storedCount], NextReplicaId: uint64(c.storedCount) + 1}
+			state := &wire.ReplicaState{ReplicaId: 1, Record: &wire.Record{Configuration: stored}}
+			require.Equal(t, c.expected, stop.evaluateToken(c.key, state, newest, answers))
 		})
 	}
 }

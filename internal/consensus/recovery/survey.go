@@ -38,7 +38,7 @@ type survey struct {
 	homeReadCount int
 }
 
-// surveyPhase returns to phaseQuerying with each new query, because the read of the home shard
+// surveyPhase returns to phaseQuerying with each new query and each report, because the read of the home shard
 // counts only if it has started after the last answer (rule 4).
 type surveyPhase uint8
 
@@ -93,7 +93,7 @@ func (s *survey) advanceSurvey() {
 	required := s.queryMembers(s.newest.Configuration)
 	if s.isFull() {
 		s.querySender()
-		s.resumeByToken()
+		s.resumeByToken(required)
 	}
 	switch {
 	case s.round.isAwaited() || s.phase == phaseReadingHome:
@@ -201,6 +201,9 @@ func (s *survey) handleReport(asked *answer, report *wire.Report, version fenceV
 		return
 	}
 	asked.report, asked.version, asked.isAwaited = report, version, false
+	if report != nil && s.phase != phaseEnded {
+		s.phase = phaseQuerying
+	}
 	if s.isFull() && s.engine.IsRecovering(s.state) && report.GetLastIndex() > s.last.Index {
 		s.engine.MarkBehind(s.key, s.state.ReplicaId, report.LastIndex)
 	}

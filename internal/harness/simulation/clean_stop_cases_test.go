@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -35,16 +36,104 @@ func (s *script) requireBlockedRecovery(site string) {
 	require.False(s.t, isAcknowledged())
 }
 
-func TestPlannedRestartResumesWithoutThirdVoterAndHomeShard(t *testing.T) {
+func TestPlannedRestartResumesWithoutThirdVoter(t *testing.T) {
 	s := newScript(t)
-	s.cutOffHomeShard()
+	s.dropStep(stepReserve, anySite, anySite) // No repair replaces C.
 	s.getNode("C").CutPower()
 	for _, site := range []string{"B", "A", "B"} {
 		s.stopSiteCleanly(site)
 		s.getNode(site).Start()
 		require.Less(t, s.writeAt(site), time.Second)
+		require.Equal(t, "ABC", s.getMemberSites())
 	}
 	s.healAndVerify()
+}
+
+func TestPlannedRestartResumesWithoutHomeShard(t *testing.T) {
+	s := newScript(t)
+	s.cutOffHomeShard()
+	for _, site := range []string{"B", "A", "B"} {
+		s.stopSiteCleanly(site)
+		s.getNode(site).Start()
+		s.runUntil(func() bool { return !s.isRecovering(site) })
+		require.Less(t, s.writeAt(site), time.Second)
+	}
+	s.healAndVerify()
+}
+
+// The read of the home shard starts before the third voter answers, and must not delay the recovery after that.
+func TestPlannedRestartResumesWithoutHomeShardWhenThirdVoterIsNoHolder(t *testing.T) {
+	s := newScript(t)
+	s.cutOffHomeShard()
+	heal := s.partitionSites("B", "C")
+	s.stopSiteCleanly("B")
+	heal()
+	startedAt := s.Now()
+	s.getNode("B").Start()
+	s.runUntil(func() bool { return !s.isRecovering("B") })
+	require.Less(t, s.Now()-startedAt, time.Second)
+	s.healAndVerify()
+}
+
+func TestPlannedRestartWaitsForThirdVoterOrHomeShard(t *testing.T) {
+	s := newScript(t)
+	heal := s.cutOffHomeShard()
+	s.getNode("C").CutPower()
+	s.stopSiteCleanly("B")
+	s.getNode("B").Start()
+	s.requireBlockedRecovery("B")
+	heal()
+	s.writeAt("B")
+	s.healAndVerify()
+}
+
+func TestTokenOfHomeShardExcusesOneSilentVoter(t *testing.T) {
+	for _, silentCount := range []int{1, 2} {
+		t.Run(strconv.Itoa(silentCount), func(t *testing.T) {
+			s := newScript(t)
+			s.dropStep(stepReserve, anySite, anySite)
+			voters := s.listShardVoters()
+			for _, silent := range voters[len(voters)-silentCount:] {
+				silent.CutPower()
+			}
+			s.stopSiteCleanly(voters[1].Self.Site)
+			voters[1].Start()
+			s.runFor(time.Second)
+			require.Equal(t, silentCount > 1, isShardRecovering(voters[1]))
+			s.healAndVerify()
+		})
+	}
+}
+
+// A is the only holder of B's stop token, and learns neither of its own removal nor of B's next boot.
+func TestStoppedCopyDoesNotResumeWithARemovedHolder(t *testing.T) {
+	s := newScript(t)
+	heal := s.partitionSites("B", "C")
+	s.stopSiteCleanly("B")
+	heal()
+	startStoppedCopy := s.copyDisk("B")
+	isolation := s.Isolate(s.getNode("A"))
+	operator := s.getNode("G")
+	s.monitor.NoteDeclaredLost(s.getNode("A"), operator)
+	operator.Do(func() { getFabric(operator).Membership().DeclareLost("A", "A1", nil) })
+	s.getNode("B").Start()
+	s.writeAt("C")
+	s.runFor(15 * time.Second)
+	s.moveTo(s.owners[s.key].Self.Site, "EFG")
+	s.writeAt("E")
+
+	s.partitionSites("AB", anySite)
+	startStoppedCopy()
+	isolation.Heal()
+	s.requireFormerVotersRefuse("B")
+}
+
+// requireFormerVotersRefuse requires that site acknowledges no edit, because the document has moved away.
+func (s *script) requireFormerVotersRefuse(site string) {
+	s.t.Helper()
+	isAcknowledged := s.startWrite(site)
+	s.runFor(10 * time.Second)
+	require.False(s.t, isAcknowledged())
 }
 
 func TestRollingRestartOfFollowersWhoseLinkIsCut(t *testing.T) {
@@ -145,8 +234,8 @@ func TestHaltedNodeAcknowledgesNothing(t *testing.T) {
 	s.healAndVerify()
 }
 
-// A's next boot pauses while the acceptance of its only holder B is in flight, and a clone acknowledges an
-// edit. The original then resumes without that edit. C is no holder and lacks the edit too, so the two
+// A's next boot pauses after the acceptance of its only holder B, while the home shard's record is in flight, and
+// a clone acknowledges an edit. The original then resumes without that edit. C is no holder and lacks the edit too, so the two
 // would be a quorum that loses it.
 func TestProcessThatResumesByTokenAfterItsCloneIsFenced(t *testing.T) {
 	for name, disturb := range map[string]func(s *script, clone *world.Node){
@@ -163,6 +252,7 @@ func TestProcessThatResumesByTokenAfterItsCloneIsFenced(t *testing.T) {
 			s.getNode("A").Start()
 			_, _, message := s.runUntilStep(stepReport, "B", "A")
 			require.True(t, message.GetReportBatch().Reports[0].AcceptsToken)
+			s.runUntilStep(stepShardRecords, anySite, "A")
 			heal()
 			original, clone := s.replaceByClone("A")
 			require.True(t, s.isOwner("B"))

@@ -26,29 +26,6 @@ func (s *script) checkFormerVotersRefuse(site string) error {
 	return nil
 }
 
-// A is the only holder of B's stop token, and learns neither of its own removal nor of B's next boot.
-func TestStoppedCopyDoesNotResumeWithARemovedHolder(t *testing.T) {
-	s := newScript(t)
-	heal := s.partitionSites("B", "C")
-	s.stopSiteCleanly("B")
-	heal()
-	startStoppedCopy := s.copyDisk("B")
-	isolation := s.Isolate(s.getNode("A"))
-	operator := s.getNode("G")
-	s.monitor.NoteDeclaredLost(s.getNode("A"), operator)
-	operator.Do(func() { getFabric(operator).Membership().DeclareLost("A", "A1", nil) })
-	s.getNode("B").Start()
-	s.writeAt("C")
-	s.runFor(15 * time.Second)
-	s.moveTo(s.owners[s.key].Self.Site, "EFG")
-	s.writeAt("E")
-
-	s.partitionSites("AB", anySite)
-	startStoppedCopy()
-	isolation.Heal()
-	knownbug.ExpectFailure(t, s.checkFormerVotersRefuse("B"))
-}
-
 // removeStoredSites returns image as it would be if sites had joined after the last save of the routing table.
 func removeStoredSites(image world.Image, sites string) world.Image {
 	return image.EditCopy(func(store *memory.Store) {

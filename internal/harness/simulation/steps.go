@@ -38,6 +38,7 @@ const (
 	stepDelete         = "deletion.propose"
 	stepPublish        = "home_shard.publish"
 	stepShardRead      = "home_shard.read"
+	stepShardRecords   = "home_shard.records"
 	stepQuery          = "recovery.query"
 	stepReport         = "recovery.report"
 	stepForward        = "routing.forward"
@@ -59,6 +60,10 @@ func visitSteps(message *wire.Message, visit func(step string)) {
 		visitRaftSteps(body.Raft, visit)
 	case *wire.Message_Request:
 		visitRequestSteps(body.Request, visit)
+	case *wire.Message_Response:
+		if body.Response.Listing != nil {
+			visit(stepShardRecords)
+		}
 	case *wire.Message_Signal:
 		visit("signal." + body.Signal.Kind.String())
 	case *wire.Message_Reserve:

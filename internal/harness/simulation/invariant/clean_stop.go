@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -66,7 +67,7 @@ func (b *bootHistory) hasKeptPromises(key string, replica *replicaHistory) bool 
 }
 
 // noteStopToken applies the last clause of the fault bound at the start of a boot: no copy of a cleanly
-// stopped disk starts while all of a group's token holders are removed or duplicated but still run.
+// stopped disk starts while all token holders of a home shard of three are removed or duplicated but still run.
 func (b *bootHistory) noteStopToken() {
 	stored, found := b.written.Get(disk.TableNode.Key("clean-stop"))
 	if !found {
@@ -78,8 +79,12 @@ func (b *bootHistory) noteStopToken() {
 		return
 	}
 	for key := range m.groups {
+		configuration := ReadState(b.written, key).GetRecord().GetConfiguration()
+		if !location.IsShardKey(key) || configuration == nil || countEarlierVoters(configuration) > location.MinVoterCount {
+			continue
+		}
 		var holderCount, fencedCount int
-		for _, member := range ReadState(b.written, key).GetRecord().GetConfiguration().GetMembers() {
+		for _, member := range configuration.Members {
 			if holder := m.nodes[member.Node.Name]; slices.Contains(stop.Holders, member.Node.Name) {
 				holderCount++
 				if len(holder.machines) > 1 || holder.isDeclaredLost && len(holder.machines) > 0 {
@@ -90,4 +95,13 @@ func (b *bootHistory) noteStopToken() {
 		m.hasExceededTokenBound = m.hasExceededTokenBound || holderCount > 0 && fencedCount == holderCount
 	}
 	m.OnBoundChange()
+}
+
+func countEarlierVoters(configuration *wire.Configuration) (count int) {
+	for _, member := range configuration.Members {
+		if member.Role == wire.Role_ROLE_VOTER || member.Role == wire.Role_ROLE_OUTGOING {
+			count++
+		}
+	}
+	return count
 }
