@@ -26,10 +26,11 @@ var removedCandidatePrefix = slices.Concat(stayingLeaderPrefix, []string{"A prop
 
 // These leave the token of A, or of C, only with processes that are then removed or superseded and keep running.
 var (
-	removedHolderPrefix       = []string{"A stops cleanly.* with C and", "FAULT: C is removed"}
-	clonedHolderPrefix        = []string{"A stops cleanly.* with C and", "FAULT: a second process of C"}
-	removedShardHoldersPrefix = []string{
-		"C stops cleanly.* with AB and", "FAULT: A is removed", "C learns the removal of A", "C recovers", "FAULT: B is removed",
+	removedHolderPrefix         = []string{"A stops cleanly.* with C and", "FAULT: C is removed"}
+	clonedHolderPrefix          = []string{"A stops cleanly.* with C and", "FAULT: a second process of C"}
+	removedShardHoldersPrefixes = [][]string{
+		{"C stops cleanly.* with AB and", "FAULT: A is removed", "C learns the removal of A", "C recovers", "FAULT: B is removed"},
+		{"C stops cleanly.* with AB and", "FAULT: A is removed", "FAULT: B is removed"},
 	}
 )
 
@@ -103,7 +104,7 @@ func listProcessExperiments() (experiments []experiment) {
 	const tokenScope = " rollbacks=1 stops=1 no-crashes narrow no-home-lag"
 	const removedHolderScope = "ABC>ABD removals=1 removed-runs rollbacks=1 stops=1 no-crashes narrow"
 	const clonedHolderScope = "ABC>ABD cloned=C clones=1 rollbacks=1 stops=1 no-crashes narrow"
-	const removedShardHoldersScope = "ABCDE>CDE shard removals=2 removed-runs exceed-voter-bound exceed-shard-bound" + tokenScope
+	const removedShardHoldersScope = "ABCDE>CDE shard removals=2 removed-runs exceed-voter-bound" + tokenScope
 	trustHolders := func(r *rules) { r.trustsTokenHolders = true }
 	for index, scopeText := range []string{removedHolderScope, clonedHolderScope} {
 		prefix := [][]string{removedHolderPrefix, clonedHolderPrefix}[index]
@@ -111,8 +112,10 @@ func listProcessExperiments() (experiments []experiment) {
 		addSearch("ablation: rule 7, joining members need not be holders", scopeText, obsoleteOwner, func(r *rules) { r.omitsJoiningHolders = true }, prefix...)
 		addSearch("final, fenced token holder runs", scopeText, "", keepRules, prefix...)
 	}
-	addSearch("ablation: rule 7, the holders of a home shard suffice", removedShardHoldersScope, obsoleteOwner, trustHolders, removedShardHoldersPrefix...)
-	addSearch("final, fenced token holders run", removedShardHoldersScope, "", keepRules, removedShardHoldersPrefix...).checksOnlySafety = true
+	for _, prefix := range removedShardHoldersPrefixes {
+		added := addSearch("final, fenced token holders of a home shard run", removedShardHoldersScope, "", keepRules, prefix...)
+		added.checksOnlySafety, added.isLong = true, true
+	}
 	addSearch("beyond the bound: a removed token holder of a home shard of three runs", "ABC>ABD shard removals=1 removed-runs exceed-token-bound"+tokenScope,
 		obsoleteOwner, keepRules, removedHolderPrefix...)
 	addSearch("beyond the bound: an old disk while a removed voter runs", "ABC one-survivor terms=1 removals=1 removed-runs rollbacks=1", obsoleteOwner, keepRules)

@@ -176,10 +176,8 @@ func (m *model) canResumeByToken(s *state, asker int) bool {
 	newest := &s.entries[current.newest]
 	unconfirmed := newest.members &^ current.intact &^ makeSingleton(asker)
 	switch {
-	case unconfirmed == 0 || m.trustsTokenHolders:
+	case unconfirmed == 0 || m.isShard || m.trustsTokenHolders:
 		return true
-	case m.isShard:
-		return m.countDomains(unconfirmed&newest.getVoters()) <= 1
 	case !m.isHomeReachable || m.mayHaveMissedMoveEnd(s, asker):
 		return false
 	}

@@ -108,8 +108,12 @@ func (l *lastStop) evaluateToken(key string, state *wire.ReplicaState, newest *w
 	if !l.isConfirmed(state, newest, answers) {
 		return tokenInsufficient
 	}
+	// A later boot of a home shard's replica accepts lost voters in one failure domain only (rule 5), so it has queried one
+	// of two holders. A single holder and the old disk are a majority of three voters, which is beyond the fault model.
+	if location.IsShardKey(key) {
+		return tokenSufficient
+	}
 	var hasUnconfirmedMember, hasUnconfirmedOldVoter, hasUnawareJoiner bool
-	unconfirmedDomains := map[string]bool{}
 	for _, member := range newest.Members {
 		if member.ReplicaId == state.ReplicaId {
 			continue
@@ -121,17 +125,11 @@ func (l *lastStop) evaluateToken(key string, state *wire.ReplicaState, newest *w
 			continue
 		}
 		hasUnconfirmedMember = true
-		if location.IsVoter(member) {
-			unconfirmedDomains[member.Node.FailureDomain] = true
-			hasUnconfirmedOldVoter = hasUnconfirmedOldVoter || !isJoining
-		}
+		hasUnconfirmedOldVoter = hasUnconfirmedOldVoter || location.IsVoter(member) && !isJoining
 	}
-	switch isShard := location.IsShardKey(key); {
-	case !hasUnconfirmedMember, isShard && len(unconfirmedDomains) <= 1:
+	switch {
+	case !hasUnconfirmedMember:
 		return tokenSufficient
-	case isShard:
-		// No other group registers the moves of a home shard.
-		return tokenInsufficient
 	case hasUnconfirmedOldVoter && hasUnawareJoiner:
 		// The home shard knows that a move has begun, but need not know that a later boot has finished it.
 		// That boot would have queried every learner in the stored configuration.

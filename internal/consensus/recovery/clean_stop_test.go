@@ -63,17 +63,15 @@ func TestTokenVerdict(t *testing.T) {
 		storedCount int
 		expected    tokenVerdict
 	}{
-		"all members are intact":                     {document, "VVV", 3, tokenSufficient},
-		"a voter is silent":                          {document, "VVv", 3, tokenNeedsHomeRead},
-		"a retired voter is silent":                  {document, "VVVr", 4, tokenNeedsHomeRead},
-		"an incoming voter is silent":                {document, "VVOi", 4, tokenNeedsHomeRead},
-		"a silent voter and a learner that holds":    {document, "VVvL", 4, tokenNeedsHomeRead},
-		"a silent voter and an unknown learner":      {document, "VVvL", 3, tokenInsufficient},
-		"a silent voter and a silent learner":        {document, "VVvl", 4, tokenInsufficient},
-		"one silent voter of a home shard":           {shard, "VVVVv", 5, tokenSufficient},
-		"one silent voter of a home shard of three":  {shard, "VVv", 3, tokenSufficient},
-		"a silent voter and learner of a home shard": {shard, "VVVVvl", 6, tokenSufficient},
-		"two silent voters of a home shard":          {shard, "VVVvv", 5, tokenInsufficient},
+		"all members are intact":                  {document, "VVV", 3, tokenSufficient},
+		"a voter is silent":                       {document, "VVv", 3, tokenNeedsHomeRead},
+		"a retired voter is silent":               {document, "VVVr", 4, tokenNeedsHomeRead},
+		"an incoming voter is silent":             {document, "VVOi", 4, tokenNeedsHomeRead},
+		"a silent voter and a learner that holds": {document, "VVvL", 4, tokenNeedsHomeRead},
+		"a silent voter and an unknown learner":   {document, "VVvL", 3, tokenInsufficient},
+		"a silent voter and a silent learner":     {document, "VVvl", 4, tokenInsufficient},
+		"two silent voters of a home shard":       {shard, "VVVvv", 5, tokenSufficient},
+		"three silent voters of a home shard":     {shard, "VVvvv", 5, tokenInsufficient},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const nodeNames = "ABCDEF"

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"strconv"
 	"testing"
 	"time"
 
@@ -87,22 +86,18 @@ func TestPlannedRestartWaitsForThirdVoterOrHomeShard(t *testing.T) {
 	s.healAndVerify()
 }
 
-func TestTokenOfHomeShardExcusesOneSilentVoter(t *testing.T) {
-	for _, silentCount := range []int{1, 2} {
-		t.Run(strconv.Itoa(silentCount), func(t *testing.T) {
-			s := newScript(t)
-			s.dropStep(stepReserve, anySite, anySite)
-			voters := s.listShardVoters()
-			for _, silent := range voters[len(voters)-silentCount:] {
-				silent.CutPower()
-			}
-			s.stopSiteCleanly(voters[1].Self.Site)
-			voters[1].Start()
-			s.runFor(time.Second)
-			require.Equal(t, silentCount > 1, isShardRecovering(voters[1]))
-			s.healAndVerify()
-		})
-	}
+// The documents of a restarted node may need this shard, so it must not wait for them or for its silent voters.
+func TestTokenResumesHomeShardWithAQuorumOfHolders(t *testing.T) {
+	s := newScript(t)
+	s.dropStep(stepReserve, anySite, anySite)
+	voters := s.listShardVoters()
+	voters[3].CutPower()
+	voters[4].CutPower()
+	s.stopSiteCleanly(voters[1].Self.Site)
+	voters[1].Start()
+	s.runFor(time.Second)
+	require.False(t, isShardRecovering(voters[1]))
+	s.healAndVerify()
 }
 
 // A is the only holder of B's stop token, and learns neither of its own removal nor of B's next boot.
