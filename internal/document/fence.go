@@ -1,6 +1,8 @@
 package document
 
 import (
+	"cmp"
+
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -8,59 +10,102 @@ import (
 // An attempt that its sender has abandoned may still arrive, at any later time and at any later
 // owner. It must not take effect after another attempt has given the request its final answer (I11).
 //
-// The document therefore counts fences in its log, and executes only attempts that carry the current
-// count. Before the owner gives a final answer that an abandoned attempt could falsify, it raises the
+// The document therefore counts fences in its log, and executes only attempts whose count is from after the last
+// fence of their kind. Before the owner gives a final answer that an abandoned attempt could falsify, it raises the
 // count. Only the request's gateway may change the count in a request, and it does so only while the
 // request has no answer, so every earlier attempt is refused from then on. As the one exception, an attempt
 // that has raised the count keeps the raised one through a redirect, which any later fence still excludes.
+//
+// Snapshots and moves draw their counts from one sequence, so that a client reads one number for both. A move
+// raises its count only with its answer. Raising it at the start would let concurrent moves exclude each other for ever.
+
+// Execution runs an attempt that has passed the fence.
+type Execution func(request *wire.Request, reply func(*wire.Response))
+
+// Attempt is a request that needs fencing, with what the owner knows about it.
+type Attempt struct {
+	Request *wire.Request
+	Reply   func(*wire.Response)
+	Execute Execution
+	// IsFinalized allows the counts that need the current cluster version.
+	IsFinalized bool
+	// HasArrived is set for a move to the owner's own site, unless the document is leaving that.
+	HasArrived bool
+}
 
 // NeedsFencing reports whether request must run through ExecuteFenced.
 func (s *Split) NeedsFencing(request *wire.Request) bool {
 	switch request.Operation.(type) {
-	case *wire.Request_Append, *wire.Request_Snapshot, *wire.Request_Move:
-		return request.HasAbandonedAttempt || request.FenceCount != s.getFenceCount(request)
+	case *wire.Request_Append, *wire.Request_Snapshot:
+		return request.HasAbandonedAttempt || s.IsFenced(request) || isRepeatedByClient(request.GetAppend())
 	default:
-		return false
+		return request.GetMove() != nil
 	}
 }
 
-// ExecuteFenced refuses request if a fence excludes it. Otherwise it runs execute, and excludes the
+// IsFenced reports whether a fence excludes request. A move that has waited must check this again before it starts.
+func (s *Split) IsFenced(request *wire.Request) bool {
+	counts := s.getFenceCounts()
+	lowest := counts.GetOthers()
+	if request.GetAppend() != nil {
+		lowest = counts.GetAppends()
+	} else if request.GetMove() != nil {
+		lowest = cmp.Or(counts.GetMoves(), lowest)
+	}
+	return request.FenceCount < lowest || request.FenceCount > getCurrentCount(counts, request)
+}
+
+// ExecuteFenced refuses attempt if a fence excludes it. Otherwise it executes it, and excludes the
 // request's earlier attempts unless they could no longer have an effect.
-func (s *Split) ExecuteFenced(request *wire.Request, reply func(*wire.Response), execute func(reply func(*wire.Response))) {
-	switch fenceCount := s.getFenceCount(request); {
-	case request.FenceCount != fenceCount:
-		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_FENCED, "fence_count is %d, and the document's is %d", request.FenceCount, fenceCount)
-		s.awaitReply(&pendingReply{split: s, reply: reply, response: wire.Response{Error: failure, FenceCount: fenceCount}})
-	case request.GetAppend() == nil:
-		s.executeAfterFence(request, reply, func(reply func(*wire.Response)) {
-			execute(func(response *wire.Response) {
-				if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_REDIRECT {
-					response.FenceCount = fenceCount + 1
-				}
-				reply(response)
-			})
-		})
-	default:
-		// Every failover repeats appends, and the client's window already excludes a second effect of an accepted one.
-		execute(func(response *wire.Response) {
-			if maySucceedLater(request.GetAppend(), response.Error) {
-				s.executeAfterFence(request, reply, execute)
+func (s *Split) ExecuteFenced(attempt Attempt) {
+	request, counts := attempt.Request, s.getFenceCounts()
+	isCountedMove := request.GetMove() != nil && attempt.IsFinalized
+	switch {
+	case isCountedMove && attempt.HasArrived:
+		// The answer changes nothing, so any count will do, and concurrent moves to one site all succeed.
+		s.executeAfterFence(attempt, raiseMoves, false)
+	case request.FenceCount < findRefusalCount(counts, request.GetAppend()):
+		// The gateway would repeat a fenced attempt, but only the client knows whether it still wants this edit.
+		s.refuseAttempt(attempt, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the request may be an earlier attempt of a refused append with client_seq %d; repeat it if it is not", request.GetAppend().FirstClientSeq))
+	case s.IsFenced(request):
+		s.refuseAttempt(attempt, wire.NewError(wire.ErrorCode_ERROR_CODE_FENCED,
+			"fence_count is %d, and the document's is %d", request.FenceCount, getCurrentCount(counts, request)))
+	case request.GetAppend() != nil:
+		attempt.Execute(request, func(response *wire.Response) { s.finishAppend(attempt, response) })
+	case !request.HasAbandonedAttempt:
+		attempt.Execute(request, attempt.Reply)
+	case isCountedMove:
+		attempt.Execute(request, func(response *wire.Response) {
+			// If the attempt is fenced by now, so are the earlier ones.
+			if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_MOVE_REFUSED && (s.pipeline == nil || !s.IsFenced(request)) {
+				s.executeAfterFence(attempt, raiseMoves, true)
 			} else {
-				reply(response)
+				attempt.Reply(response)
 			}
 		})
+	default:
+		s.executeAfterFence(attempt, func(counts *wire.FenceCounts, next uint64) { counts.Others = next }, true)
 	}
 }
 
-// IsFencedSince reports whether another attempt has raised the count since the owner began to execute request,
-// which is a snapshot or a move. A request that has waited must check this before it takes effect, unless later
-// attempts wait behind it.
-func (s *Split) IsFencedSince(request *wire.Request) bool {
-	expected := request.FenceCount
-	if request.HasAbandonedAttempt {
-		expected++
+func raiseMoves(counts *wire.FenceCounts, next uint64) { counts.Moves = next }
+
+// finishAppend fences only a refusal. Every failover repeats appends, and the client's window already excludes
+// a second effect of an accepted one.
+func (s *Split) finishAppend(attempt Attempt, response *wire.Response) {
+	edits := attempt.Request.GetAppend()
+	switch mayBeAccepted := maySucceedLater(edits, response.Error); {
+	case mayBeAccepted && attempt.IsFinalized && isRepeatedByClient(edits) && dependsOnDocument(response.Error):
+		s.executeAfterFence(attempt, func(counts *wire.FenceCounts, next uint64) { recordRefusal(counts, edits, next) }, false)
+	case mayBeAccepted && attempt.Request.HasAbandonedAttempt:
+		s.executeAfterFence(attempt, func(counts *wire.FenceCounts, next uint64) { counts.Appends = next }, false)
+	default:
+		if response.Error == nil && s.pipeline != nil && findRefusalIndex(s.getFenceCounts(), edits) >= 0 {
+			s.changeFenceCounts(func(counts *wire.FenceCounts) { forgetRefusal(counts, edits) })
+		}
+		attempt.Reply(response)
 	}
-	return s.getFenceCount(request) != expected
 }
 
 // maySucceedLater reports whether failure is terminal, and the same append could be accepted afterwards.
@@ -69,31 +114,58 @@ func maySucceedLater(request *wire.Append, failure *wire.Error) bool {
 	return failure != nil && !failure.IsRetryable() && !isOvertaken
 }
 
-func (s *Split) getFenceCount(request *wire.Request) uint64 {
-	counts := s.getPipeline().state.FenceCounts
+func (s *Split) getFenceCounts() *wire.FenceCounts { return s.getPipeline().state.FenceCounts }
+
+// getCurrentCount returns the count that a new attempt of request carries.
+func getCurrentCount(counts *wire.FenceCounts, request *wire.Request) uint64 {
 	if request.GetAppend() != nil {
-		return counts.GetAppends()
+		return getAppendCount(counts)
 	}
-	return counts.GetOthers()
+	return getOtherCount(counts)
 }
 
-func (s *Split) executeAfterFence(request *wire.Request, reply func(*wire.Response), execute func(reply func(*wire.Response))) {
+func getAppendCount(counts *wire.FenceCounts) uint64 {
+	return max(counts.GetAppends(), counts.GetLastRefusal())
+}
+
+func getOtherCount(counts *wire.FenceCounts) uint64 {
+	return max(counts.GetOthers(), counts.GetMoves())
+}
+
+func (s *Split) refuseAttempt(attempt Attempt, failure *wire.Error) {
+	fenceCount := getCurrentCount(s.getFenceCounts(), attempt.Request)
+	s.awaitReply(&pendingReply{split: s, reply: attempt.Reply, response: wire.Response{Error: failure, FenceCount: fenceCount}})
+}
+
+func (s *Split) changeFenceCounts(change func(*wire.FenceCounts)) {
+	counts := cmp.Or(s.pipeline.state.FenceCounts.CloneVT(), &wire.FenceCounts{})
+	change(counts)
+	s.pipeline.state.FenceCounts, s.reserveBatch(editOverheadBytes+counts.SizeVT()).FenceCounts = counts, counts
+}
+
+// executeAfterFence commits the change that raise makes with the next count, and then executes attempt.
+// If keepsCount is set, the attempt continues under that count.
+func (s *Split) executeAfterFence(attempt Attempt, raise func(counts *wire.FenceCounts, next uint64), keepsCount bool) {
 	if s.pipeline == nil {
-		reply(replication.NewRedirect())
+		attempt.Reply(replication.NewRedirect())
 		return
 	}
-	state := s.pipeline.state
-	counts := &wire.FenceCounts{Appends: state.FenceCounts.GetAppends(), Others: state.FenceCounts.GetOthers()}
-	if request.GetAppend() != nil {
-		counts.Appends++
-	} else {
-		counts.Others++
+	fenced, request := s.pipeline, attempt.Request
+	next := getCurrentCount(fenced.state.FenceCounts, request) + 1
+	s.changeFenceCounts(func(counts *wire.FenceCounts) { raise(counts, next) })
+	if keepsCount {
+		request = &wire.Request{Operation: request.Operation, FenceCount: next}
 	}
-	state.FenceCounts, s.reserveBatch(editOverheadBytes).FenceCounts = counts, counts
-	fenced := s.pipeline
+	reply := func(response *wire.Response) {
+		// The router adopts the count of a redirect. With any other answer it only saves the gateway's next request an attempt.
+		if keepsCount || response.Error.GetCode() != wire.ErrorCode_ERROR_CODE_REDIRECT {
+			response.FenceCount = next
+		}
+		attempt.Reply(response)
+	}
 	s.awaitPipeline(waiterFunc(func(bool) {
-		if s.pipeline != fenced || s.log.Configuration().Deleted || !s.log.TryRead(func() { execute(reply) }) {
-			reply(replication.NewRedirect())
+		if s.pipeline != fenced || s.log.Configuration().Deleted || !s.log.TryRead(func() { attempt.Execute(request, reply) }) {
+			attempt.Reply(replication.NewRedirect())
 		}
 	}))
 }

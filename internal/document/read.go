@@ -33,7 +33,7 @@ func (s *Split) Confirm(request *wire.Read, reply func(*wire.Response)) {
 		page := s.newPage(s.log.Term(), nil)
 		page.Flags, page.SnapshotIndex = s.state.Flags, s.state.SnapshotIndex
 		response := &wire.Response{
-			Page: page, SnapshotSeq: s.state.SnapshotSeq, IsSnapshotOpaque: s.state.IsSnapshotOpaque, FenceCount: s.state.FenceCounts.GetAppends(),
+			Page: page, SnapshotSeq: s.state.SnapshotSeq, IsSnapshotOpaque: s.state.IsSnapshotOpaque, FenceCount: getAppendCount(s.state.FenceCounts),
 		}
 		if request.Backup != nil {
 			s.addClientWindows(request.Backup, response)

@@ -30,7 +30,7 @@ func (s *Split) WriteSnapshot(snapshot *wire.Snapshot, reply func(*wire.Response
 }
 
 // SnapshotFenceCount returns the applied fence count for snapshots and moves.
-func (s *Split) SnapshotFenceCount() uint64 { return s.state.FenceCounts.GetOthers() }
+func (s *Split) SnapshotFenceCount() uint64 { return getOtherCount(s.state.FenceCounts) }
 
 // SnapshotIndex returns the log index of the applied snapshot, or 0.
 func (s *Split) SnapshotIndex() uint64 { return s.state.SnapshotIndex }

@@ -11,7 +11,7 @@ func (s *Split) checkSnapshotGuard(guard *wire.SnapshotGuard, editBytes uint64) 
 	switch {
 	case guard == nil:
 		return nil
-	case guard.FenceCount != nil && *guard.FenceCount != state.FenceCounts.GetOthers(), s.isSuperseded(guard.Base),
+	case guard.FenceCount != nil && s.IsFenced(&wire.Request{FenceCount: *guard.FenceCount}), s.isSuperseded(guard.Base),
 		guard.Seq < max(state.SnapshotSeq, 1), guard.Seq > s.state.Seq:
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, "the snapshot at seq %d is fenced, obsolete or beyond the last seq", guard.Seq)
 	}

@@ -162,7 +162,7 @@ func listExperiments() (experiments []experiment) {
 	addAblation("rule 7, one holder suffices", "ABC rollbacks=1 stops=1 edits=1", obsoleteOwner, func(r *rules) { r.acceptsAnyTokenHolder = true })
 	addAblation("rule 7, no quorum of the stored configuration", "ABC>ABD rollbacks=2 stops=1 no-crashes narrow no-home-lag", obsoleteOwner, func(r *rules) { r.omitsStoredQuorum = true })
 	addAblation("rule 7, no quorum of the newest configuration", "ABC>ABD rollbacks=1 stops=1 edits=1 no-crashes narrow no-home-lag", obsoleteOwner, func(r *rules) { r.omitsNewestQuorum = true })
-	addAblation("rule 7, holders need not be intact", "ABC>ABD rollbacks=2 stops=1 edits=1 no-crashes narrow no-home-lag", obsoleteOwner, func(r *rules) { r.acceptsRecoveringHolder = true })
+	addAblation("rule 7, holders need not be intact", "ABC>ABD shard rollbacks=2 stops=1 edits=1 no-crashes narrow no-home-lag", obsoleteOwner, func(r *rules) { r.acceptsRecoveringHolder = true })
 
 	withoutLostAnswers := rules{rejectsLostAnswers: true}
 	withIncarnations := modifyRules(proposedRules, func(r *rules) { r.discardsOldStores = true })

@@ -1094,14 +1094,22 @@ func (x *DocumentState) GetParkedBytes() uint64 {
 	return 0
 }
 
-// FenceCounts holds the count that an attempt of each kind must carry (I11). It is immutable. Appends
+// FenceCounts holds the lowest count that an attempt of each kind must carry (I11). It is immutable. Appends
 // have their own, so that the fence of a snapshot or a move delays no edit.
 type FenceCounts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Appends       uint64                 `protobuf:"varint,1,opt,name=appends,proto3" json:"appends,omitempty"`
-	Others        uint64                 `protobuf:"varint,2,opt,name=others,proto3" json:"others,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Appends uint64                 `protobuf:"varint,1,opt,name=appends,proto3" json:"appends,omitempty"`
+	// For snapshots, and for moves while that count is 0.
+	Others uint64 `protobuf:"varint,2,opt,name=others,proto3" json:"others,omitempty"`
+	// The fields below need cluster version 5. moves continues the numbering of others, and refusals that of appends.
+	Moves uint64 `protobuf:"varint,3,opt,name=moves,proto3" json:"moves,omitempty"`
+	// Ordered by count.
+	RefusedEdits []*RefusedEdit `protobuf:"bytes,4,rep,name=refused_edits,json=refusedEdits,proto3" json:"refused_edits,omitempty"`
+	// The count of the last refusal, and that of the last one that refused_edits had no room for.
+	LastRefusal    uint64 `protobuf:"varint,5,opt,name=last_refusal,json=lastRefusal,proto3" json:"last_refusal,omitempty"`
+	EvictedRefusal uint64 `protobuf:"varint,6,opt,name=evicted_refusal,json=evictedRefusal,proto3" json:"evicted_refusal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FenceCounts) Reset() {
@@ -1148,6 +1156,88 @@ func (x *FenceCounts) GetOthers() uint64 {
 	return 0
 }
 
+func (x *FenceCounts) GetMoves() uint64 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *FenceCounts) GetRefusedEdits() []*RefusedEdit {
+	if x != nil {
+		return x.RefusedEdits
+	}
+	return nil
+}
+
+func (x *FenceCounts) GetLastRefusal() uint64 {
+	if x != nil {
+		return x.LastRefusal
+	}
+	return 0
+}
+
+func (x *FenceCounts) GetEvictedRefusal() uint64 {
+	if x != nil {
+		return x.EvictedRefusal
+	}
+	return 0
+}
+
+// RefusedEdit excludes the attempts of one edit that carry a lower count.
+type RefusedEdit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of client_id and client_seq.
+	EditHash      uint64 `protobuf:"fixed64,1,opt,name=edit_hash,json=editHash,proto3" json:"edit_hash,omitempty"`
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedEdit) Reset() {
+	*x = RefusedEdit{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedEdit) ProtoMessage() {}
+
+func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedEdit.ProtoReflect.Descriptor instead.
+func (*RefusedEdit) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RefusedEdit) GetEditHash() uint64 {
+	if x != nil {
+		return x.EditHash
+	}
+	return 0
+}
+
+func (x *RefusedEdit) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // EpochStart names the owner that ordered the edits from the seq in its key onward.
 type EpochStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1159,7 +1249,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1261,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1274,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -1224,7 +1314,7 @@ type ClientWindow struct {
 
 func (x *ClientWindow) Reset() {
 	*x = ClientWindow{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1326,7 @@ func (x *ClientWindow) String() string {
 func (*ClientWindow) ProtoMessage() {}
 
 func (x *ClientWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1339,7 @@ func (x *ClientWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWindow.ProtoReflect.Descriptor instead.
 func (*ClientWindow) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{13}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClientWindow) GetLastClientSeq() uint64 {
@@ -1318,7 +1408,7 @@ type InitialShards struct {
 
 func (x *InitialShards) Reset() {
 	*x = InitialShards{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1420,7 @@ func (x *InitialShards) String() string {
 func (*InitialShards) ProtoMessage() {}
 
 func (x *InitialShards) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1433,7 @@ func (x *InitialShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialShards.ProtoReflect.Descriptor instead.
 func (*InitialShards) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{14}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InitialShards) GetShards() []*KeyedRecord {
@@ -1369,7 +1459,7 @@ type RetainedCopy struct {
 
 func (x *RetainedCopy) Reset() {
 	*x = RetainedCopy{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1471,7 @@ func (x *RetainedCopy) String() string {
 func (*RetainedCopy) ProtoMessage() {}
 
 func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1484,7 @@ func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedCopy.ProtoReflect.Descriptor instead.
 func (*RetainedCopy) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{15}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetainedCopy) GetStorageId() uint64 {
@@ -1460,7 +1550,7 @@ type PendingUpdates struct {
 
 func (x *PendingUpdates) Reset() {
 	*x = PendingUpdates{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1562,7 @@ func (x *PendingUpdates) String() string {
 func (*PendingUpdates) ProtoMessage() {}
 
 func (x *PendingUpdates) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1575,7 @@ func (x *PendingUpdates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpdates.ProtoReflect.Descriptor instead.
 func (*PendingUpdates) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{16}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PendingUpdates) GetDocumentId() string {
@@ -1664,10 +1754,17 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x10client_retention\x18\x19 \x01(\v2\x1f.bivane.disk.v1.ClientRetentionR\x0fclientRetention\x12A\n" +
 	"\rclient_counts\x18\x1a \x01(\v2\x1c.bivane.disk.v1.ClientCountsR\fclientCounts\x12,\n" +
 	"\x12yjs_checkpoint_seq\x18\x1e \x01(\x04R\x10yjsCheckpointSeq\x12!\n" +
-	"\fparked_bytes\x18\x1f \x01(\x04R\vparkedBytesJ\x04\b\x06\x10\a\"?\n" +
+	"\fparked_bytes\x18\x1f \x01(\x04R\vparkedBytesJ\x04\b\x06\x10\a\"\xe3\x01\n" +
 	"\vFenceCounts\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
-	"\x06others\x18\x02 \x01(\x04R\x06others\"A\n" +
+	"\x06others\x18\x02 \x01(\x04R\x06others\x12\x14\n" +
+	"\x05moves\x18\x03 \x01(\x04R\x05moves\x12@\n" +
+	"\rrefused_edits\x18\x04 \x03(\v2\x1b.bivane.disk.v1.RefusedEditR\frefusedEdits\x12!\n" +
+	"\flast_refusal\x18\x05 \x01(\x04R\vlastRefusal\x12'\n" +
+	"\x0fevicted_refusal\x18\x06 \x01(\x04R\x0eevictedRefusal\"@\n" +
+	"\vRefusedEdit\x12\x1b\n" +
+	"\tedit_hash\x18\x01 \x01(\x06R\beditHash\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"A\n" +
 	"\n" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1726,7 +1823,7 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 	return file_bivane_disk_v1_disk_proto_rawDescData
 }
 
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: bivane.disk.v1.ReplicaState
 	(*ClosedTerm)(nil),      // 1: bivane.disk.v1.ClosedTerm
@@ -1740,46 +1837,48 @@ var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(*LargeEdit)(nil),       // 9: bivane.disk.v1.LargeEdit
 	(*DocumentState)(nil),   // 10: bivane.disk.v1.DocumentState
 	(*FenceCounts)(nil),     // 11: bivane.disk.v1.FenceCounts
-	(*EpochStart)(nil),      // 12: bivane.disk.v1.EpochStart
-	(*ClientWindow)(nil),    // 13: bivane.disk.v1.ClientWindow
-	(*InitialShards)(nil),   // 14: bivane.disk.v1.InitialShards
-	(*RetainedCopy)(nil),    // 15: bivane.disk.v1.RetainedCopy
-	(*PendingUpdates)(nil),  // 16: bivane.disk.v1.PendingUpdates
-	(*Record)(nil),          // 17: bivane.wire.v1.Record
-	(*Edit)(nil),            // 18: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 19: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 20: bivane.wire.v1.Restore
-	(*ClientHistory)(nil),   // 21: bivane.wire.v1.ClientHistory
-	(*ParkedUpdate)(nil),    // 22: bivane.wire.v1.ParkedUpdate
-	(*KeyedRecord)(nil),     // 23: bivane.wire.v1.KeyedRecord
+	(*RefusedEdit)(nil),     // 12: bivane.disk.v1.RefusedEdit
+	(*EpochStart)(nil),      // 13: bivane.disk.v1.EpochStart
+	(*ClientWindow)(nil),    // 14: bivane.disk.v1.ClientWindow
+	(*InitialShards)(nil),   // 15: bivane.disk.v1.InitialShards
+	(*RetainedCopy)(nil),    // 16: bivane.disk.v1.RetainedCopy
+	(*PendingUpdates)(nil),  // 17: bivane.disk.v1.PendingUpdates
+	(*Record)(nil),          // 18: bivane.wire.v1.Record
+	(*Edit)(nil),            // 19: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 20: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 21: bivane.wire.v1.Restore
+	(*ClientHistory)(nil),   // 22: bivane.wire.v1.ClientHistory
+	(*ParkedUpdate)(nil),    // 23: bivane.wire.v1.ParkedUpdate
+	(*KeyedRecord)(nil),     // 24: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	17, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	18, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
 	1,  // 1: bivane.disk.v1.ReplicaState.closed_term:type_name -> bivane.disk.v1.ClosedTerm
-	18, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	19, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	19, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	20, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
 	11, // 4: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	20, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	21, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
 	9,  // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
 	6,  // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	21, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
+	22, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
 	4,  // 9: bivane.disk.v1.DocumentCommand.yjs_checkpoint:type_name -> bivane.disk.v1.YjsCheckpoint
 	5,  // 10: bivane.disk.v1.DocumentCommand.parking_change:type_name -> bivane.disk.v1.ParkingChange
-	22, // 11: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
+	23, // 11: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
 	7,  // 12: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
 	7,  // 13: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
 	7,  // 14: bivane.disk.v1.ClientRetention.expired_requests:type_name -> bivane.disk.v1.Watermark
 	11, // 15: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	20, // 16: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	21, // 16: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
 	9,  // 17: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
 	6,  // 18: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
 	8,  // 19: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
-	23, // 20: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 20: bivane.disk.v1.FenceCounts.refused_edits:type_name -> bivane.disk.v1.RefusedEdit
+	24, // 21: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_bivane_disk_v1_disk_proto_init() }
@@ -1789,14 +1888,14 @@ func file_bivane_disk_v1_disk_proto_init() {
 	}
 	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_request_proto_init()
-	file_bivane_disk_v1_disk_proto_msgTypes[13].OneofWrappers = []any{}
+	file_bivane_disk_v1_disk_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -58,26 +57,3 @@ func TestUpgradeWaitsForVotersThatNoStartedNodeKnows(t *testing.T) {
 	knownbug.ExpectFailure(t, s.checkFormerVotersRefuse("A"))
 }
 
-// An HTTP client gives up on G, and repeats its request at A. No node can tell that the two belong together.
-func TestStartedAttemptHasNoEffectAfterItsRepetitionIsRefused(t *testing.T) {
-	s := newScript(t)
-	s.writeAt("G")
-	newRequest := func(clientSeq uint64) *wire.Request {
-		edit := &wire.Append{ClientId: "writer", FirstClientSeq: clientSeq, Edits: [][]byte{{byte(clientSeq)}}}
-		return &wire.Request{Operation: &wire.Request_Append{Append: edit}}
-	}
-	heal := s.partitionSites("G", "ABC")
-	var lateResponse *wire.Response
-	s.submitRequest(s.getNode("G"), newRequest(2), func(response *wire.Response) { lateResponse = response })
-	refusal := s.Submit(s.getNode("A"), s.id, newRequest(2)).Error
-	require.NotNil(t, refusal)
-	require.False(t, refusal.IsRetryable())
-	require.Nil(t, s.Submit(s.getNode("A"), s.id, newRequest(1)).Error)
-	heal()
-	require.True(t, s.RunUntil(10*time.Second, func() bool { return lateResponse != nil }))
-	var symptom error
-	if lateResponse.Error == nil {
-		symptom = errors.New("the edit was applied after the refusal of its repetition")
-	}
-	knownbug.ExpectFailure(t, symptom)
-}

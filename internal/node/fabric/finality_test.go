@@ -175,10 +175,17 @@ func TestThirdConditionalAttemptSucceedsAmongManyContenders(t *testing.T) {
 	require.GreaterOrEqual(t, slices.Min(editCounts), uint64(4))
 }
 
+// newSessionRepetition returns the append that a session sends after an attempt without an answer.
+func newSessionRepetition(clientSeq uint64, edit string) *wire.Request {
+	edits := newAppend(clientSeq, edit)
+	edits.PersonId = 1
+	return &wire.Request{HasAbandonedAttempt: true, Operation: &wire.Request_Append{Append: edits}}
+}
+
 func TestFencedRequestKeepsItsDeadline(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "first")
-	c.submitRequest(0, &wire.Request{HasAbandonedAttempt: true, Operation: &wire.Request_Append{Append: newAppend(3, "gap")}})
+	c.submitRequest(0, newSessionRepetition(3, "gap"))
 	startedAt, wasResent := c.Now(), false
 	// The first attempt that arrives is late and fenced, and no later one arrives.
 	c.OnSend = func(from, to *world.Node, frame *wire.Frame) bool {
@@ -195,9 +202,7 @@ func TestFencedRequestKeepsItsDeadline(t *testing.T) {
 func TestRefusedRepetitionFencesItsAttemptWithoutACachedFenceCount(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "first")
-	newRequest := func() *wire.Request {
-		return &wire.Request{HasAbandonedAttempt: true, Operation: &wire.Request_Append{Append: newAppend(3, "late")}}
-	}
+	newRequest := func() *wire.Request { return newSessionRepetition(3, "late") }
 	// The first refusal raises the count to 1, which the gateway of the second has not cached.
 	for _, siteIndex := range []int{0, lateEntrySite} {
 		require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, c.submitRequest(siteIndex, newRequest()).Error.GetCode())

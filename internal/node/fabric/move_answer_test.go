@@ -2,11 +2,13 @@ package fabric_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -70,7 +72,7 @@ func TestRetriedMoveIsNotExcludedByItsOwnFence(t *testing.T) {
 	require.Nil(t, c.submitRequest(lateEntrySite, newFencedMove(targetSiteIndex, 0, true)).Error)
 	require.True(t, c.hasMoved())
 	require.EqualValues(t, 1, c.readFenceCount())
-	require.Equal(t, wire.ErrorCode_ERROR_CODE_FENCED, c.submitRequest(0, newFencedMove(targetSiteIndex, 0, false)).Error.GetCode())
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_FENCED, c.submitRequest(0, newFencedMove(1, 0, false)).Error.GetCode())
 }
 
 func TestWaitingMoveDoesNotStartAfterALaterFence(t *testing.T) {
@@ -94,5 +96,57 @@ func TestAttemptThatFollowsAFencedRetryRaisesTheCountAgain(t *testing.T) {
 			require.Nil(t, response.Error)
 			require.Equal(t, wire.ErrorCode_ERROR_CODE_FENCED, c.submitRequest(0, newFencedMove(3, 1, false)).Error.GetCode())
 		})
+	}
+}
+
+// runConcurrentMoves repeats a move to each of siteIndexes as a client library does, and returns the attempts of the slowest.
+func (c *cluster) runConcurrentMoves(siteIndexes []int) (maxAttemptCount int) {
+	remainingCount := len(siteIndexes)
+	for index, siteIndex := range siteIndexes {
+		gateway := c.getSiteNodes(index % (lateEntrySite + 1))[0]
+		submit := func(request *wire.Request, done func(*wire.Response)) {
+			getFabric(gateway).Service().Submit(documentID, request, done)
+		}
+		var sendAttempt func(attemptCount int)
+		sendAttempt = func(attemptCount int) {
+			submit(wire.NewLocateRequest(), func(located *wire.Response) {
+				submit(newFencedMove(siteIndex, located.Location.GetFenceCount(), attemptCount > 1), func(response *wire.Response) {
+					if response.Error != nil {
+						sendAttempt(attemptCount + 1)
+						return
+					}
+					require.Equal(c.t, getSiteName(siteIndex), location.Owner(response.Location.Record).Site)
+					remainingCount, maxAttemptCount = remainingCount-1, max(maxAttemptCount, attemptCount)
+				})
+			})
+		}
+		gateway.Do(func() { sendAttempt(1) })
+	}
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return remainingCount == 0 }), "%d moves have not ended", remainingCount)
+	return maxAttemptCount
+}
+
+func TestConcurrentMovesToOneSiteSucceedAtTheirFirstAttempt(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	require.Equal(t, 1, c.runConcurrentMoves(slices.Repeat([]int{targetSiteIndex}, 24)))
+}
+
+// Only the success of another move fences an attempt.
+func TestConcurrentMovesToDifferentSitesAllSucceed(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	siteIndexes := []int{1, 2, 3, 4, 5, 0}
+	require.LessOrEqual(t, c.runConcurrentMoves(siteIndexes), len(siteIndexes))
+}
+
+func TestMoveFencesNoSnapshot(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	require.Nil(t, c.submitRequest(0, newFencedMove(1, 0, true)).Error)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_MOVE_REFUSED, c.submitRequest(0, newFencedMove(99, c.readFenceCount(), true)).Error.GetCode())
+	for _, fenceCount := range []uint64{0, c.readFenceCount()} {
+		snapshot := &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1}}
+		require.Nil(t, c.submitRequest(0, &wire.Request{Operation: snapshot, IsFencedByClient: true, FenceCount: fenceCount}).Error)
 	}
 }

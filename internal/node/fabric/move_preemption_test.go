@@ -1,7 +1,6 @@
 package fabric_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -101,8 +99,9 @@ func TestOperatorsMovePreemptsASlowMove(t *testing.T) {
 func TestRepeatedFencedOrInvalidMovePreemptsNoMove(t *testing.T) {
 	c, _ := startTransferCluster(t, 64<<10, 3, 1<<20)
 	owner := c.listRankedReplicas()[0]
-	c.submitRequest(0, newFencedMove(targetSiteIndex, 0, false))
-	c.submitRequest(0, newFencedMove(targetSiteIndex, 0, true))
+	require.Nil(t, c.submitRequest(0, newFencedMove(0, 0, false)).Error)
+	c.submitRequest(0, newFencedMove(targetSiteIndex, 1, false))
+	c.submitRequest(0, newFencedMove(targetSiteIndex, 1, true))
 	c.submitRequest(0, newFencedMove(1, 0, false))
 	c.submitRequest(0, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: "unknown"}}})
 	require.True(t, c.RunUntil(3*time.Minute, c.hasMoved))
@@ -143,9 +142,5 @@ func TestWaitingAttemptDoesNotUndoAMoveWithoutIsRetry(t *testing.T) {
 	waitingAttempt := newFencedMove(targetSiteIndex, 0, false)
 	require.Nil(t, c.submitRequest(0, newFencedMove(0, 0, false)).Error)
 	c.submitInBackground(waitingAttempt)
-	var symptom error
-	if c.RunUntil(3*time.Minute, c.hasMoved) {
-		symptom = errors.New("the attempt of the earlier move has undone the confirmed one")
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.False(t, c.RunUntil(3*time.Minute, c.hasMoved), "the attempt of the earlier move has undone the confirmed one")
 }

@@ -32,7 +32,14 @@ func (w wiring) serveMachine(replica *replication.Replica, from *link.Peer, requ
 			return
 		}
 		if machine.NeedsFencing(request) {
-			machine.ExecuteFenced(request, reply, func(reply func(*wire.Response)) { w.serveDocument(replica, machine, from, request, reply) })
+			site := request.GetMove().GetSite()
+			machine.ExecuteFenced(document.Attempt{
+				Request: request, Reply: reply, IsFinalized: w.env.ClusterVersion.IsFinalized(),
+				HasArrived: site == w.env.Self.Site && !w.migrator.HasOtherTarget(replica, site),
+				Execute: func(request *wire.Request, reply func(*wire.Response)) {
+					w.serveDocument(replica, machine, from, request, reply)
+				},
+			})
 		} else {
 			w.serveDocument(replica, machine, from, request, reply)
 		}
@@ -119,14 +126,14 @@ func (w wiring) locateGroup(replica *replication.Replica, found *wire.Location, 
 // awaitOrReplaceMove waits for a move in progress, and abandons a slow one to another site than that of request.
 func (w wiring) awaitOrReplaceMove(replica *replication.Replica, split *document.Split, request *wire.Request, done func(hasCancelled bool)) {
 	w.migrator.AwaitMoveEnd(replica, func() {
-		w.placer.CancelOtherMove(replica, request.GetMove().Site, func() bool { return split.IsFencedSince(request) }, done)
+		w.placer.CancelOtherMove(replica, request.GetMove().Site, func() bool { return split.IsFenced(request) }, done)
 	})
 }
 
 // moveDocument redirects after a move, so that the new owner answers the repeated request.
 func (w wiring) moveDocument(replica *replication.Replica, split *document.Split, request *wire.Request, hasCancelled bool, reply func(*wire.Response)) {
 	site := request.GetMove().Site
-	w.placer.MoveToSite(replica, site, func() bool { return split.IsFencedSince(request) }, func(err error) {
+	w.placer.MoveToSite(replica, site, func() bool { return split.IsFenced(request) }, func(err error) {
 		if err != nil && hasCancelled {
 			// A refusal, even after a redirect, would say that the request has changed nothing.
 			reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the move to site %q interrupted another, and then failed: %v", site, err))

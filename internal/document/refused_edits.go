@@ -1,0 +1,73 @@
+package document
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// An HTTP client repeats an append by itself, perhaps at another node, and nothing in the repetition says that an
+// earlier attempt exists. So every refusal that a later state could overturn needs a fence. Raising the count of all
+// appends would let one faulty client delay every editor, so this fence excludes only the refused client_seq.
+
+// maxRefusedEditCount bounds FenceCounts.RefusedEdits. An evicted entry fences every HTTP append, once for each gateway.
+const maxRefusedEditCount = 64
+
+// isRepeatedByClient reports whether request, which may be nil, is an HTTP append with a client_id.
+func isRepeatedByClient(request *wire.Append) bool {
+	return request != nil && request.PersonId == 0 && !request.IsAnonymous && len(request.Edits) == 1 &&
+		request.Flags == 0 && request.SnapshotGuard == nil
+}
+
+// dependsOnDocument is false for a refusal that no later edit or snapshot changes.
+func dependsOnDocument(failure *wire.Error) bool {
+	switch failure.Code {
+	case wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, wire.ErrorCode_ERROR_CODE_DELETED, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN,
+		wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED, wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED:
+		return false
+	default:
+		return true
+	}
+}
+
+func hashEdit(request *wire.Append) uint64 {
+	return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(request.ClientId), request.FirstClientSeq))
+}
+
+// findRefusalIndex returns the index of request in counts.RefusedEdits, or -1.
+func findRefusalIndex(counts *wire.FenceCounts, request *wire.Append) int {
+	if len(counts.GetRefusedEdits()) == 0 {
+		return -1
+	}
+	hash := hashEdit(request)
+	return slices.IndexFunc(counts.RefusedEdits, func(refused *wire.RefusedEdit) bool { return refused.EditHash == hash })
+}
+
+// findRefusalCount returns the lowest count with which request cannot precede a refusal of its edit.
+func findRefusalCount(counts *wire.FenceCounts, request *wire.Append) uint64 {
+	if !isRepeatedByClient(request) {
+		return 0
+	}
+	if index := findRefusalIndex(counts, request); index >= 0 {
+		return counts.RefusedEdits[index].Count
+	}
+	return counts.GetEvictedRefusal()
+}
+
+func recordRefusal(counts *wire.FenceCounts, request *wire.Append, count uint64) {
+	forgetRefusal(counts, request)
+	counts.RefusedEdits, counts.LastRefusal = append(counts.RefusedEdits, &wire.RefusedEdit{EditHash: hashEdit(request), Count: count}), count
+	if len(counts.RefusedEdits) > maxRefusedEditCount {
+		counts.RefusedEdits, counts.EvictedRefusal = counts.RefusedEdits[1:], counts.RefusedEdits[0].Count
+	}
+}
+
+// forgetRefusal also follows an accepted edit, whose late attempts the client's window answers.
+func forgetRefusal(counts *wire.FenceCounts, request *wire.Append) {
+	if index := findRefusalIndex(counts, request); index >= 0 {
+		counts.RefusedEdits = slices.Delete(counts.RefusedEdits, index, index+1)
+	}
+}

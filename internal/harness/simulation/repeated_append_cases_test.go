@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+)
+
+func newHTTPAppend(clientID string, clientSeq uint64) *wire.Request {
+	edit := &wire.Append{ClientId: clientID, FirstClientSeq: clientSeq, Edits: [][]byte{{byte(clientSeq)}}}
+	return &wire.Request{Operation: &wire.Request_Append{Append: edit}}
+}
+
+func (s *script) appendAt(site, clientID string, clientSeq uint64) *wire.Error {
+	return s.Submit(s.getNode(site), s.id, newHTTPAppend(clientID, clientSeq)).Error
+}
+
+// startDelayedAppend submits request at G, and returns the function that lets it reach sites.
+func (s *script) startDelayedAppend(request *wire.Request, sites string) (deliver func() *wire.Error) {
+	heal := s.partitionSites("G", sites)
+	var lateResponse *wire.Response
+	s.submitRequest(s.getNode("G"), request, func(response *wire.Response) { lateResponse = response })
+	return func() *wire.Error {
+		heal()
+		require.True(s.t, s.RunUntil(10*time.Second, func() bool { return lateResponse != nil }))
+		return lateResponse.Error
+	}
+}
+
+// An HTTP client gives up on G, and repeats its request at A. Nothing in the two says that they belong together.
+func TestStartedAttemptHasNoEffectAfterItsRepetitionIsRefused(t *testing.T) {
+	for name, disturb := range map[string]func(*script){
+		"the owner stays":    func(*script) {},
+		"the owner restarts": func(s *script) { s.restartNodes(s.getNode("A")) },
+		"the refusal is evicted": func(s *script) {
+			for index := range 70 {
+				s.appendAt("A", strconv.Itoa(index), 2)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.writeAt("G")
+			deliver := s.startDelayedAppend(newHTTPAppend("writer", 2), "ABC")
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, s.appendAt("A", "writer", 2).GetCode())
+			require.Nil(t, s.appendAt("A", "writer", 1))
+			disturb(s)
+			require.Contains(t, deliver().GetMessage(), "earlier attempt of a refused append")
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, s.appendAt("G", "writer", 3).GetCode())
+			require.Nil(t, s.appendAt("G", "writer", 2))
+		})
+	}
+}
+
+func TestRefusedAppendFencesNoOtherEdit(t *testing.T) {
+	s := newScript(t)
+	s.writeAt("G")
+	for range 100 {
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, s.appendAt("A", "faulty", 2).GetCode())
+	}
+	// A refusal whose edit is then accepted needs no entry any longer.
+	for clientSeq := uint64(1); clientSeq < 200; clientSeq += 2 {
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, s.appendAt("A", "pipelining", clientSeq+1).GetCode())
+		require.Nil(t, s.appendAt("A", "pipelining", clientSeq))
+		require.Nil(t, s.appendAt("A", "pipelining", clientSeq+1))
+	}
+	require.Nil(t, s.appendAt("G", "faulty", 1))
+	require.Nil(t, s.appendAt("F", "writer", 1))
+}
+
+// A document that does not exist has no log for a fence.
+func TestStartedAttemptHasNoEffectAfterAMissingDocumentRefusesItsRepetition(t *testing.T) {
+	s := newEmptyScript(t, newScriptConfig())
+	newRequest := func() *wire.Request {
+		request := newHTTPAppend("writer", 2)
+		request.GetAppend().RequiresDocument = true
+		return request
+	}
+	deliver := s.startDelayedAppend(newRequest(), anySite)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_NOT_FOUND, s.Submit(s.getNode("A"), s.id, newRequest()).Error.GetCode())
+	require.Nil(t, s.appendAt("A", "writer", 1))
+	var symptom error
+	if deliver() == nil {
+		symptom = errors.New("the edit was applied after the refusal of its repetition")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
