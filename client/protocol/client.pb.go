@@ -2662,7 +2662,7 @@ func (x *Move) GetFence() *Fence {
 // Fence lets a client repeat a move or a snapshot, so that no earlier attempt takes effect after the last.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Location.fence_count, read before this attempt. With any other count, the attempt gets "unavailable".
+	// Location.fence_count, read before this attempt. After a later fence, the attempt gets "unavailable".
 	Count uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// An earlier attempt got no final answer. The document then raises its count.
 	IsRetry       bool `protobuf:"varint,2,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`

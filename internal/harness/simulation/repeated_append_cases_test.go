@@ -40,8 +40,9 @@ func TestStartedAttemptHasNoEffectAfterItsRepetitionIsRefused(t *testing.T) {
 		"the owner restarts": func(s *script) { s.restartNodes(s.getNode("A")) },
 		"the refusal is evicted": func(s *script) {
 			for index := range 70 {
-				s.appendAt("A", strconv.Itoa(index), 2)
+				s.submitRequest(s.getNode("A"), newHTTPAppend(strconv.Itoa(index), 2), func(*wire.Response) {})
 			}
+			s.runFor(50 * time.Millisecond)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -514,7 +514,7 @@ export interface Move {
 
 /** Fence lets a client repeat a move or a snapshot, so that no earlier attempt takes effect after the last. */
 export interface Fence {
-  /** Location.fence_count, read before this attempt. With any other count, the attempt gets "unavailable". */
+  /** Location.fence_count, read before this attempt. After a later fence, the attempt gets "unavailable". */
   count: number;
   /** An earlier attempt got no final answer. The document then raises its count. */
   isRetry: boolean;
