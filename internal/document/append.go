@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -14,12 +15,16 @@ func (s *Split) Append(request *wire.Append, reply func(*wire.Response)) {
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "client_seq counts from 1, and expected_seq takes one edit"))
 		return
 	}
+	if request.Parking != nil && (request.FirstClientSeq != 1 || len(request.Edits) != 1 || request.AllowsAlias) {
+		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "parking takes one edit with client_seq 1, and no alias"))
+		return
+	}
 	if request.FirstClientSeq > service.MaxClientSeq+1-uint64(len(request.Edits)) {
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST,
 			"the %d edits from client_seq %d exceed the limit of %d", len(request.Edits), request.FirstClientSeq, service.MaxClientSeq))
 		return
 	}
-	arrival := arrivedAppend{request: request, reply: reply, arrivedAt: s.clock.Now()}
+	arrival := arrivedAppend{request: request, reply: reply, arrivedAt: s.env.Clock.Now()}
 	if len(request.Edits) == 1 && needsStaging(request.Edits[0]) {
 		s.appendStagedEdit(arrival)
 	} else if contention := s.getPipeline().contention; contention != nil {
@@ -47,11 +52,18 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 	pending := &pendingReply{split: s, reply: reply}
 	response := &pending.response
 	var failure *wire.Error
-	for offset := 0; failure == nil && offset < len(request.Edits); offset++ {
+	if request.Parking != nil && author.getNextClientSeq() == 1 {
+		response.IsParked, failure = s.parkAppend(arrival)
+	}
+	for offset := 0; failure == nil && !response.IsParked && offset < len(request.Edits); offset++ {
 		var seq uint64
 		if seq, failure = s.orderEdit(author, request.FirstClientSeq+uint64(offset), request.Edits[offset], arrival); failure == nil {
 			pending.addAck(seq)
 		}
+	}
+	if failure == errIndexBehind {
+		s.pipeline.index.redirectWhenSettled(reply)
+		return
 	}
 	if failure != nil {
 		failure.Seq, failure.NextClientSeq = s.pipeline.state.Seq, s.clients.getExpectedClientSeq(author, request)
@@ -97,29 +109,42 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 	if failure := s.checkEdit(data, request); failure != nil {
 		return 0, failure
 	}
-	isExpirable := s.allowsRetention(author, request)
-	command := s.reserveEdit(data)
-	state.Seq++
-	state.EditBytes += uint64(len(data))
-	if state.Seq == s.pipeline.firstSeq {
-		command.OwnerSite = s.site
+	footprint, failure := s.checkBase(data, arrival)
+	if failure != nil {
+		return 0, failure
 	}
-	edit := &wire.Edit{Seq: state.Seq, ClientId: author.id, ClientSeq: clientSeq, Data: data, Subject: request.Subject}
-	command.Edits = append(command.Edits, edit)
-	s.pipeline.addFlags(command, getAddedFlags(request, state))
+	isExpirable, edit := s.allowsRetention(author, request), &wire.Edit{ClientSeq: clientSeq, Data: data, Subject: request.Subject}
+	command := s.acceptEdit(author, edit, footprint, arrival.partIndexes)
+	s.pipeline.addFlags(command, getAddedFlags(request.Flags, state.Flags, edit.Seq == 1))
 	if isExpirable {
 		s.pipeline.getLastBatch().markExpirable()
 	}
 	if request.IsAnonymous {
 		command.AnonymousCount++
 	}
+	s.ReleaseParked()
+	return edit.Seq, nil
+}
+
+// acceptEdit gives edit the next seq and the ID of author, and returns the command that has it. footprint may be nil.
+func (s *Split) acceptEdit(author *client, edit *wire.Edit, footprint *yjs.Footprint, partIndexes []uint64) *wire.DocumentCommand {
+	p, data := s.pipeline, edit.Data
+	command := s.reserveEdit(data)
+	p.state.Seq++
+	p.state.EditBytes += uint64(len(data))
+	if p.state.Seq == p.firstSeq {
+		command.OwnerSite = s.env.Self.Site
+	}
+	edit.Seq, edit.ClientId = p.state.Seq, author.id
+	command.Edits = append(command.Edits, edit)
 	s.proposeRetention(command)
 	if isLargeEdit(data) {
-		s.pipeline.getLastBatch().detachLargeEdit(arrival.partIndexes)
+		p.getLastBatch().detachLargeEdit(partIndexes)
 		edit = command.Edits[0]
 	}
 	s.clients.recordAccepted(author, edit, isLargeEdit(data))
-	return edit.Seq, nil
+	p.index.recordEdit(command, edit.Seq, footprint, len(data))
+	return command
 }
 
 // checkNewEdit returns why clientSeq, which is beyond the window of author, cannot be its next edit.

@@ -71,13 +71,16 @@ func (s *Split) addClientWindows(request *wire.Backup, response *wire.Response) 
 		t.changes = &clientChanges{startSeq: s.state.Seq, lastSeqs: map[string]uint64{}}
 	}
 	if t.changes != nil && t.changes.startSeq <= next.ChangedAfterSeq {
-		t.changes.readAt = s.clock.Now()
+		t.changes.readAt = s.env.Clock.Now()
 		t.addChangedWindows(page, next)
 	} else if !isFirst {
 		// A list that another owner has begun proves nothing: it lacks the clients that changed again after its position.
 		next.ChangedAfterSeq = 0
 	}
 	response.Clients, response.MoreClients, response.NextBackup = page.histories, page.isFull(), next
+	if !response.MoreClients {
+		response.ParkedUpdates = s.listParkedUpdates()
+	}
 	response.ExpiredSeq, response.ExpiredRequestSeq = t.getExpiredSeq(), s.state.ClientRetention.GetExpiredRequests().GetSeq()
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -18,7 +17,7 @@ const maxUnindexedClients = 4
 // clientTable holds the windows of a split's clients. Those that changed since the checkpoint before
 // the last are in memory, and the others only in the store.
 type clientTable struct {
-	values replication.Values
+	values Values
 	// state is the split's applied state, whose ClientCounts points to counts.
 	state            *wire.DocumentState
 	counts           wire.ClientCounts

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -60,6 +61,8 @@ type arrivedAppend struct {
 	arrivedAt time.Duration
 	// partIndexes locates the staged data of a large edit.
 	partIndexes []uint64
+	// scan is nil unless the edit needs staging.
+	scan *yjs.FootprintScan
 }
 
 func (a arrivedAppend) getSizeBytes() int {
@@ -127,7 +130,7 @@ func (c *contention) releaseHeld() {
 	c.timer.Reset(reservation)
 	c.split.orderAppend(waiting[0])
 	for _, arrival := range waiting[1:] {
-		if isOverflowing || c.split.clock.Now()+reservation > arrival.arrivedAt+maxHoldTime {
+		if isOverflowing || c.split.env.Clock.Now()+reservation > arrival.arrivedAt+maxHoldTime {
 			arrival.reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED,
 				"%d conditional appends wait for a reservation; send the same request again to keep its position", len(waiting)))
 		} else {
@@ -158,9 +161,9 @@ func (s *Split) recordOutcome(arrival arrivedAppend, failure *wire.Error) {
 	}
 	if c == nil {
 		c = &contention{split: s, conflicts: map[string]conflict{}}
-		c.timer, s.pipeline.contention = s.clock.NewTimer(func() { s.log.TryRead(c.releaseHeld) }), c
+		c.timer, s.pipeline.contention = s.env.Clock.NewTimer(func() { s.log.TryRead(c.releaseHeld) }), c
 	}
-	now := s.clock.Now()
+	now := s.env.Clock.Now()
 	if len(c.conflicts) >= maxConflictCount {
 		// Most belong to clients that never retried.
 		maps.DeleteFunc(c.conflicts, func(_ string, old conflict) bool {

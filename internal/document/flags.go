@@ -11,13 +11,13 @@ func (p *pipeline) addFlags(command *wire.DocumentCommand, flags uint32) {
 	p.state.Flags |= flags
 }
 
-// getAddedFlags returns the flags that the last edit of state sets. A Yjs client that writes to another
-// application's document by mistake must not lock that application out.
-func getAddedFlags(request *wire.Append, state *wire.DocumentState) uint32 {
-	if state.Seq > 1 && request.Flags&^state.Flags&wire.FlagYjs != 0 {
-		return request.Flags&^wire.FlagYjs | wire.FlagYjsWriter
+// getAddedFlags returns the flags that an append with requested sets in a document that has current. A Yjs client that
+// writes to another application's document by mistake must not lock that application out.
+func getAddedFlags(requested, current uint32, isFirstEdit bool) uint32 {
+	if !isFirstEdit && requested&^current&wire.FlagYjs != 0 {
+		return requested&^wire.FlagYjs | wire.FlagYjsWriter
 	}
-	return request.Flags
+	return requested
 }
 
 // confirmAfterAddingFlags commits the flags of request, and then runs the read.

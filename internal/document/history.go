@@ -26,7 +26,7 @@ func (s *Split) RefuseOtherHistory(historyID uint64, reply func(*wire.Response))
 func (s *Split) newPage(epoch uint64, edits []*wire.Edit) *wire.Page {
 	historyID, generation := s.log.History()
 	return &wire.Page{
-		Seq: s.state.Seq, Epoch: epoch, Owner: s.site, Edits: edits,
+		Seq: s.state.Seq, Epoch: epoch, Owner: s.env.Self.Site, Edits: edits,
 		HistoryId: historyID, Generation: generation,
 		Flags: s.state.Flags & wire.FlagKeepDeleted, // Subscribers need no other.
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -67,18 +68,33 @@ func (s *Split) hasOtherSize(seq uint64, data []byte) bool {
 // appendStagedEdit ignores reservations, because a snapshot could remove the parts of a held edit.
 func (s *Split) appendStagedEdit(arrival arrivedAppend) {
 	request := arrival.request
+	arrival.scan = yjs.NewFootprintScan(request.Edits[0])
 	s.stageData(stagingRequest{
-		data: request.Edits[0], reply: arrival.reply,
+		data: request.Edits[0], reply: arrival.reply, scan: arrival.scan,
 		isCurrent: func() bool {
 			author, refusal := s.clients.findAuthor(request)
 			return refusal == nil && request.FirstClientSeq >= author.getNextClientSeq() &&
 				s.checkNewEdit(author, request.FirstClientSeq, request) == nil && s.checkEdit(request.Edits[0], request) == nil
 		},
+		checkBase: func() *wire.Error { return s.checkStagedBase(arrival) },
 		finish: func(partIndexes []uint64) {
 			arrival.partIndexes = partIndexes
 			s.orderAppend(arrival)
 		},
 	})
+}
+
+// checkStagedBase returns errIndexBehind, or an error if orderAppend would refuse the edit for a missing dependency.
+func (s *Split) checkStagedBase(arrival arrivedAppend) *wire.Error {
+	if arrival.request.Parking == nil {
+		_, failure := s.checkBase(arrival.request.Edits[0], arrival)
+		return failure
+	}
+	footprint, failure := s.checkParking(arrival)
+	if footprint != nil {
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE, "the update is too large to be parked")
+	}
+	return failure
 }
 
 // reserveEdit returns the command for the next edit, which has data.
@@ -108,13 +124,17 @@ func (b *batch) detachLargeEdit(partIndexes []uint64) {
 	b.largeEdit = edit
 }
 
-func (b *batch) listPushedEdits() []*wire.Edit {
-	switch {
-	case b.largeEdit == nil:
-		return b.command.Edits
-	case len(b.largeEdit.Data) <= maxPushedBytes:
+// listEdits returns the batch's edits with their data.
+func (b *batch) listEdits() []*wire.Edit {
+	if b.largeEdit != nil {
 		return []*wire.Edit{b.largeEdit}
-	default:
+	}
+	return b.command.Edits
+}
+
+func (b *batch) listPushedEdits() []*wire.Edit {
+	if len(b.largeEdit.GetData()) > maxPushedBytes {
 		return nil
 	}
+	return b.listEdits()
 }

@@ -65,10 +65,10 @@ type proposalPacer struct {
 
 // admitProposal reports whether a batch of sizeBytes may be proposed now. If not, it schedules a flush.
 func (s *Split) admitProposal(sizeBytes int) bool {
-	p, now := &s.pipeline.pacer, s.clock.Now()
+	p, now := &s.pipeline.pacer, s.env.Clock.Now()
 	if p.idleAt >= now+partInterval {
 		if p.timer == nil {
-			p.timer = s.clock.NewTimer(s.log.ScheduleFlush)
+			p.timer = s.env.Clock.NewTimer(s.log.ScheduleFlush)
 		}
 		p.timer.RunWithin(p.idleAt - now)
 		return false

@@ -40,6 +40,8 @@ type pipeline struct {
 	pacer   proposalPacer
 	// rebuild is nil unless requests wait for client windows to be rebuilt.
 	rebuild *windowRebuild
+	// index is nil until the owner needs to know the document's Yjs elements.
+	index *yjsIndex
 	// isReservedForRestore is set from the proposal of the configuration that starts a restore's history.
 	isReservedForRestore bool
 }
@@ -84,7 +86,7 @@ func (b *batch) finishWaiters(isApplied bool) {
 func (s *Split) getPipeline() *pipeline {
 	if s.pipeline == nil {
 		s.pipeline = &pipeline{
-			epoch: wire.EpochStart{Epoch: s.log.Term(), OwnerSite: s.site}, firstSeq: s.state.Seq + 1, state: s.state.CloneVT(),
+			epoch: wire.EpochStart{Epoch: s.log.Term(), OwnerSite: s.env.Self.Site}, firstSeq: s.state.Seq + 1, state: s.state.CloneVT(),
 		}
 		s.pipeline.batches = s.pipeline.inlineBatches[:0]
 	}
@@ -165,6 +167,7 @@ func (s *Split) StopOwnership() {
 	}
 	batches, contention := s.pipeline.batches, s.pipeline.contention
 	s.pipeline.pacer.stop()
+	s.pipeline.stopIndex()
 	defer s.pipeline.stopRebuild()
 	s.pipeline = nil
 	defer contention.redirectHeld()

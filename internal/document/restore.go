@@ -84,6 +84,10 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 	case len(pipeline.batches) > 0:
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the previous part is not committed yet")
 	}
+	if failure := s.checkRestoredParking(part.ParkedUpdates); failure != nil {
+		return failure
+	}
+	pipeline.stopIndex()
 	if snapshot := part.Snapshot; snapshot != nil {
 		state.Seq, state.SnapshotSeq = snapshot.Seq, snapshot.Seq
 		state.SnapshotBytes = uint64(len(snapshot.Data))
@@ -92,6 +96,11 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 	command := s.reserveBatch(maxBatchBytes + part.SizeVT())
 	command.Restore, command.Edits = state.Restore.CloneVT(), part.Edits
 	pipeline.addFlags(command, part.Flags)
+	for _, update := range part.ParkedUpdates {
+		if _, isParked := s.values.Get(parkedPrefix + update.ClientId); !isParked {
+			pipeline.addParkedUpdate(command, update)
+		}
+	}
 	if part.ExpiredSeq > 0 || part.ExpiredRequestSeq > 0 {
 		state.ClientRetention = &wire.ClientRetention{Expired: &wire.Watermark{Seq: part.ExpiredSeq}}
 		if part.ExpiredRequestSeq > 0 {
@@ -104,10 +113,23 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 	} else if hasStagedEdit(part) {
 		pipeline.getLastBatch().detachLargeEdit(partIndexes)
 	}
-	command.Restore.Part, command.OwnerSite = &wire.DocumentPart{Clients: part.Clients}, s.site
+	command.Restore.Part, command.OwnerSite = &wire.DocumentPart{Clients: part.Clients}, s.env.Self.Site
 	for _, edit := range part.Edits {
 		state.Seq++
 		state.EditBytes += uint64(len(edit.Data))
+	}
+	return nil
+}
+
+func (s *Split) checkRestoredParking(updates []*wire.ParkedUpdate) *wire.Error {
+	for index, update := range updates {
+		_, err := parseParkedUpdate(update)
+		if err = cmp.Or(err, s.env.ClusterVersion.CheckFeature("restoring a parked Yjs update")); err != nil {
+			return wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "parked update %d is refused: %v", index, err)
+		}
+		if index > 0 && update.ClientId <= updates[index-1].ClientId {
+			return wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the client_id of parked update %d does not ascend", index)
+		}
 	}
 	return nil
 }

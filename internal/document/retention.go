@@ -124,7 +124,7 @@ func (s *Split) canResumeWindow(author *client, request *wire.Append) bool {
 // proposeRetention adds a step of the watermarks to command, if one is due and none is in the pipeline.
 func (s *Split) proposeRetention(command *wire.DocumentCommand) {
 	counts, state := &s.clients.counts, s.pipeline.state
-	isExpiryDue := counts.StartedCount >= expiryStepCount && s.clock.Now() >= s.pipeline.nextExpiryAt
+	isExpiryDue := counts.StartedCount >= expiryStepCount && s.env.Clock.Now() >= s.pipeline.nextExpiryAt
 	if counts.UntrimmedCount < trimStepCount && !isExpiryDue || getStepSeq(state.ClientRetention) > getStepSeq(s.state.ClientRetention) {
 		return
 	}
@@ -133,7 +133,7 @@ func (s *Split) proposeRetention(command *wire.DocumentCommand) {
 		next.Trimmed = &wire.Watermark{Seq: next.Trimmed.GetNextSeq(), NextSeq: state.Seq}
 	}
 	if isExpiryDue {
-		s.pipeline.nextExpiryAt = s.clock.Now() + minExpiryInterval
+		s.pipeline.nextExpiryAt = s.env.Clock.Now() + minExpiryInterval
 		next.ExpiredRequests = &wire.Watermark{Seq: next.ExpiredRequests.GetNextSeq(), NextSeq: state.Seq}
 	}
 	state.ClientRetention, command.ClientRetention = next, next

@@ -50,6 +50,16 @@ func (s *Split) acceptSnapshot(snapshot *wire.Snapshot, partIndexes []uint64, ne
 	command := s.reserveBatch(min(len(snapshot.Data), partBytes) + editOverheadBytes)
 	setSnapshot(command, snapshot, partIndexes)
 	s.pipeline.state = next
+	s.pipeline.index.recordSnapshot(command)
+	if next.ParkedBytes > 0 {
+		// The snapshot may make room for a parked update.
+		accepting := s.pipeline
+		s.awaitPipeline(waiterFunc(func(bool) {
+			if s.pipeline == accepting {
+				s.log.TryRead(s.ReleaseParked)
+			}
+		}))
+	}
 	if snapshot.Source != nil {
 		s.pipeline.addFlags(command, wire.FlagYjs)
 	}

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -18,9 +17,11 @@ import (
 
 // Names and name prefixes in a split's values.
 const (
-	clientPrefix = "c"
-	epochPrefix  = "e"
-	stateName    = "s"
+	clientPrefix      = "c"
+	epochPrefix       = "e"
+	parkedPrefix      = "p"
+	stateName         = "s"
+	yjsCheckpointName = "y"
 )
 
 // Log is the replicated log that a split runs on. *replication.Replica implements it.
@@ -28,7 +29,6 @@ type Log interface {
 	Term() uint64
 	Configuration() *wire.Configuration
 	History() (historyID, generation uint64)
-	Values() replication.Values
 	Propose(command []byte) (index uint64)
 	ScheduleFlush()
 	StoredAt() []string
@@ -40,11 +40,19 @@ type Log interface {
 	TryRead(operation func()) bool
 }
 
+// Values is the stored state beside the log. replication.Values implements it.
+type Values interface {
+	Get(name string) (value []byte, found bool)
+	Set(name string, value []byte)
+	Delete(name string)
+	Scan(start, end string, visit func(name, value []byte) bool)
+}
+
 // Split is one replica's copy of a document. Its request methods are for the owner only.
 type Split struct {
-	log   Log
-	clock *host.Clock
-	site  string
+	log    Log
+	values Values
+	env    *host.Environment
 	// publish receives the edits that the owner commits.
 	publish func(*wire.Page)
 	state   wire.DocumentState
@@ -55,9 +63,9 @@ type Split struct {
 }
 
 // New loads a split from its last checkpoint.
-func New(log Log, clock *host.Clock, site string, publish func(*wire.Page)) *Split {
-	stored, hasCheckpoint := log.Values().Get(stateName)
-	s := &Split{log: log, clock: clock, site: site, publish: publish, clients: clientTable{values: log.Values()}}
+func New(log Log, values Values, env *host.Environment, publish func(*wire.Page)) *Split {
+	stored, hasCheckpoint := values.Get(stateName)
+	s := &Split{log: log, values: values, env: env, publish: publish, clients: clientTable{values: values}}
 	s.state.ClientCounts = &s.clients.counts
 	disk.DecodeInto(&s.state, stored)
 	s.clients.state, s.clients.absentMask = &s.state, s.state.AbsentClientMask
@@ -80,7 +88,7 @@ func getContentBytes(state *wire.DocumentState) uint64 {
 // SizeBytes implements replication.StateMachine.
 func (s *Split) SizeBytes() uint64 {
 	const baseBytes, bytesPerEdit = 256, 64
-	return baseBytes + s.ContentBytes() + s.clients.counts.PermanentBytes + bytesPerEdit*(s.state.Seq-s.state.SnapshotSeq)
+	return baseBytes + s.ContentBytes() + s.state.ParkedBytes + s.clients.counts.PermanentBytes + bytesPerEdit*(s.state.Seq-s.state.SnapshotSeq)
 }
 
 // Apply implements replication.StateMachine.
@@ -120,6 +128,13 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	if command.LargeEdit != nil {
 		s.state.LargeEdits = append(s.state.LargeEdits, command.LargeEdit.CloneVT())
 	}
+	if command.ParkingChange != nil {
+		s.applyParkingChange(command.ParkingChange)
+	}
+	if checkpoint := command.YjsCheckpoint; checkpoint != nil {
+		s.values.Set(yjsCheckpointName, disk.Encode(checkpoint))
+		s.state.YjsCheckpointSeq = checkpoint.Seq
+	}
 	s.clients.applyRebuiltWindows(command.RebuiltClients)
 	if command.ClientRetention != nil {
 		s.clients.setRetention(command.ClientRetention.CloneVT())
@@ -139,16 +154,16 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 }
 
 func (s *Split) recordEpochStart(epoch uint64, ownerSite string) {
-	s.log.Values().Set(makeEpochName(s.state.Seq+1), disk.Encode(&wire.EpochStart{Epoch: epoch, OwnerSite: ownerSite}))
+	s.values.Set(makeEpochName(s.state.Seq+1), disk.Encode(&wire.EpochStart{Epoch: epoch, OwnerSite: ownerSite}))
 }
 
 // Checkpoint implements replication.StateMachine.
 func (s *Split) Checkpoint() {
 	s.clients.writeWindows()
 	s.clients.sweepWindows()
-	s.clients.expireChanges(s.clock.Now())
+	s.clients.expireChanges(s.env.Clock.Now())
 	s.state.AbsentClientMask = s.clients.absentMask
-	s.log.Values().Set(stateName, disk.Encode(&s.state))
+	s.values.Set(stateName, disk.Encode(&s.state))
 }
 
 // makeEpochName sorts epochs newest first, so that a forward scan finds the one that holds a seq.
@@ -166,7 +181,7 @@ func (s *Split) findEpoch(seq uint64) (epoch *wire.EpochStart, firstSeq uint64) 
 
 // readEpoch is apart from findEpoch because its closure moves the results to the heap.
 func (s *Split) readEpoch(seq uint64) (epoch *wire.EpochStart, firstSeq uint64) {
-	s.log.Values().Scan(makeEpochName(seq), makeEpochName(0), func(name, value []byte) bool {
+	s.values.Scan(makeEpochName(seq), makeEpochName(0), func(name, value []byte) bool {
 		epoch, firstSeq = disk.Decode[wire.EpochStart](value), ^binary.BigEndian.Uint64(name[len(epochPrefix):])
 		return false
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 )
 
 const (
@@ -31,6 +32,9 @@ type stagingRequest struct {
 	isSnapshot bool
 	// isCurrent reports whether finish would accept the data now.
 	isCurrent func() bool
+	// An append has scan, and checkBase for when that is done. Both precede the parts, so that a refused edit writes none.
+	scan      *yjs.FootprintScan
+	checkBase func() *wire.Error
 	// finish accepts or refuses the data, and replies.
 	finish func(partIndexes []uint64)
 }
@@ -46,7 +50,47 @@ func (s *Split) stageData(request stagingRequest) {
 		request.finish(nil)
 	default:
 		p.staging = &staging{requests: []stagingRequest{request}}
-		s.writeNextParts(p.staging, request.data)
+		s.prepareParts(p)
+	}
+}
+
+// prepareParts takes one turn's steps toward the check of an append's base, and then starts to write the parts.
+func (s *Split) prepareParts(p *pipeline) {
+	current := p.staging
+	request := current.requests[0]
+	var failure *wire.Error
+	if request.scan != nil {
+		failure = errIndexBehind
+		for range indexStepCount {
+			request.scan.Advance()
+		}
+		if request.scan.IsDone() {
+			failure = request.checkBase()
+		}
+	}
+	switch failure {
+	case nil:
+		s.writeNextParts(current, request.data)
+	case errIndexBehind:
+		s.env.Clock.Schedule(stepInterval, func() {
+			if s.pipeline != p || s.log.Configuration().Deleted || s.checkRestored() != nil || !s.log.TryRead(func() { s.prepareParts(p) }) {
+				p.staging = nil
+				request.scan.Stop()
+				current.redirectRequests()
+			}
+		})
+	default:
+		p.staging = nil
+		request.finish(nil)
+		for _, waiting := range current.requests[1:] {
+			s.stageData(waiting)
+		}
+	}
+}
+
+func (t *staging) redirectRequests() {
+	for _, request := range t.requests {
+		request.reply(replication.NewRedirect())
 	}
 }
 
@@ -57,9 +101,7 @@ func (s *Split) writeNextParts(current *staging, remaining []byte) {
 		current.partIndexes = appendIndexes(current.partIndexes, parts)
 		switch {
 		case !isApplied || s.pipeline == nil:
-			for _, request := range current.requests {
-				request.reply(replication.NewRedirect())
-			}
+			current.redirectRequests()
 		case stepBytes < len(remaining):
 			s.writeNextParts(current, remaining[stepBytes:])
 		default:
@@ -76,6 +118,9 @@ func (s *Split) finishStaging(current *staging) {
 	overtakenCount := 0
 	for _, request := range current.requests {
 		if bytes.Equal(request.data, current.requests[0].data) {
+			if scanned := current.requests[0].scan; request.scan != nil && scanned != nil {
+				*request.scan = *scanned
+			}
 			request.finish(current.partIndexes)
 			overtakenCount = len(others)
 		} else {

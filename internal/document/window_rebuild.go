@@ -2,7 +2,6 @@ package document
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,8 +20,6 @@ const (
 	// A step reads at most this much of the log, or one edit.
 	maxRebuildEditCount = 4096
 	maxRebuildBytes     = 1 << 20
-	// rebuildStepInterval leaves the event loop to other documents between two steps.
-	rebuildStepInterval = time.Millisecond
 	// The rebuild pauses while the pipeline has this many bytes, so that it does not overload the document.
 	maxRebuildPipelineBytes = 4 << 20
 )
@@ -43,7 +40,7 @@ func (s *Split) redirectAfterRebuild(reply func(*wire.Response)) {
 	p := s.getPipeline()
 	if p.rebuild == nil {
 		p.rebuild = &windowRebuild{endSeq: p.state.ClientRetention.Expired.Seq, editCount: maxRebuildEditCount}
-		p.rebuild.timer = s.clock.NewTimer(func() {
+		p.rebuild.timer = s.env.Clock.NewTimer(func() {
 			if !s.log.TryRead(s.runRebuildStep) {
 				p.stopRebuild()
 			}
@@ -72,7 +69,7 @@ func (s *Split) runRebuildStep() {
 		s.awaitPipeline(waiterFunc(func(bool) { p.stopRebuild() }))
 		return
 	}
-	rebuild.timer.RunWithin(rebuildStepInterval)
+	rebuild.timer.RunWithin(stepInterval)
 	if p.sizeBytes >= maxRebuildPipelineBytes {
 		return
 	}

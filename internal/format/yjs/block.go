@@ -77,8 +77,13 @@ func (d *decoder) readHeader() (header item) {
 
 // readBlock validates the block whose first element is id.
 func (d *decoder) readBlock(id itemID) block {
+	var header item
+	return d.readBlockAndHeader(id, &header)
+}
+
+func (d *decoder) readBlockAndHeader(id itemID, header *item) block {
 	start := d.offset
-	header := d.readHeader()
+	*header = d.readHeader()
 	length := d.skipContent(header.kind)
 	// Yjs waits for a missing element of another client, but throws on one of the same client.
 	isForward := func(reference itemID) bool { return reference.client == id.client && reference.clock >= id.clock }
@@ -101,18 +106,6 @@ func (b block) decode() item {
 	}
 	decoded.clockRange, decoded.payload = b.clockRange, b.encoded[d.offset:]
 	return decoded
-}
-
-// findDependency returns the first of the block's origins and parent for which matches is true.
-func (b block) findDependency(matches func(itemID) bool) (dependency itemID, found bool) {
-	switch header := b.decode(); {
-	case header.flags&flagOrigin != 0 && matches(header.origin):
-		return header.origin, true
-	case header.flags&flagRightOrigin != 0 && matches(header.rightOrigin):
-		return header.rightOrigin, true
-	default:
-		return header.parent, header.hasParent && matches(header.parent)
-	}
 }
 
 func appendItem(buffer []byte, source *item) []byte {

@@ -1,11 +1,54 @@
 package yjs
 
+// ClientSet holds the Yjs clients that map to true.
+type ClientSet map[uint64]bool
+
+// elementStore has elements, and each client's clock below which Yjs is known to apply them.
+type elementStore interface {
+	getClock(client uint64) uint64
+	setClock(client, clock uint64)
+	findRun(id itemID) (_ run, found bool)
+}
+
+// integrateElement reports whether Yjs would apply the element id, and raises the clocks of store as far as it has looked.
+// A client is in isWaiting while it is on the stack, and stays there if its dependency is missing.
+func integrateElement(store elementStore, isWaiting ClientSet, id itemID) bool {
+	isMissing := func(prefix clientPrefix) bool { return prefix.end > 0 && prefix.end > store.getClock(prefix.client) }
+	target := id.getPrefix()
+	if !isMissing(target) || isWaiting[id.client] {
+		return !isMissing(target)
+	}
+	for stack := []clientPrefix{target}; len(stack) > 0; {
+		required := stack[len(stack)-1]
+		if isWaiting[required.client] = isMissing(required); !isWaiting[required.client] {
+			stack = stack[:len(stack)-1]
+			continue
+		}
+		next, found := store.findRun(itemID{required.client, store.getClock(required.client)})
+		if !found {
+			return false
+		}
+		missing := next.dependencies[0]
+		if !isMissing(missing) {
+			missing = next.dependencies[1]
+		}
+		switch {
+		case !isMissing(missing):
+			store.setClock(required.client, next.end)
+		case isWaiting[missing.client]:
+			return false
+		default:
+			stack = append(stack, missing)
+		}
+	}
+	return true
+}
+
 // integrator finds the elements that Yjs would apply, and not keep pending for a missing dependency. The
 // document must not change while it is in use.
 type integrator struct {
-	document *Document
-	// isWaiting is set while a client is on the stack, and stays set if its dependency is missing.
-	isWaiting map[uint64]bool
+	document  *Document
+	isWaiting ClientSet
 
 	// The remaining fields are nil unless the document is extended. Without them, clientState.integrated has the results.
 	stored *integrator
@@ -15,7 +58,7 @@ type integrator struct {
 }
 
 func newIntegrator(d *Document) *integrator {
-	return &integrator{document: d, isWaiting: map[uint64]bool{}}
+	return &integrator{document: d, isWaiting: ClientSet{}}
 }
 
 // newExtendedIntegrator considers the elements below vector and those of update too.
@@ -49,45 +92,20 @@ func (g *integrator) setClock(client, clock uint64) {
 	}
 }
 
-func (g *integrator) isMissing(id itemID) bool { return id.clock >= g.getClock(id.client) }
-
-func (g *integrator) findBlock(id itemID) (_ block, found bool) {
+func (g *integrator) findRun(id itemID) (_ run, found bool) {
 	state := g.document.getClient(id.client)
 	state.sortBlocks()
 	for _, blocks := range [...][]block{state.blocks, g.added[id.client]} {
 		if index := searchBlocks(blocks, id.clock); index < len(blocks) && blocks[index].start <= id.clock {
-			return blocks[index], true
+			header := blocks[index].decode()
+			return run{header.clockRange, header.getDependencies(id.client)}, true
 		}
 	}
-	return block{}, false
+	return run{}, false
 }
 
 // integrateElement reports whether Yjs would apply the element id.
-func (g *integrator) integrateElement(id itemID) bool {
-	if !g.isMissing(id) || g.isWaiting[id.client] {
-		return !g.isMissing(id)
-	}
-	for stack := []itemID{id}; len(stack) > 0; {
-		required := stack[len(stack)-1]
-		if g.isWaiting[required.client] = g.isMissing(required); !g.isWaiting[required.client] {
-			stack = stack[:len(stack)-1]
-			continue
-		}
-		next, found := g.findBlock(itemID{required.client, g.getClock(required.client)})
-		if !found {
-			return false
-		}
-		switch missing, isMissing := next.findDependency(g.isMissing); {
-		case !isMissing:
-			g.setClock(required.client, next.end)
-		case g.isWaiting[missing.client]:
-			return false
-		default:
-			stack = append(stack, missing)
-		}
-	}
-	return true
-}
+func (g *integrator) integrateElement(id itemID) bool { return integrateElement(g, g.isWaiting, id) }
 
 // integrateStored returns the end of the elements of client that Yjs would apply.
 func (g *integrator) integrateStored(client uint64) uint64 {

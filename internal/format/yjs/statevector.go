@@ -11,15 +11,21 @@ type StateVector map[uint64]uint64
 
 // ParseStateVector decodes the result of Y.encodeStateVector.
 func ParseStateVector(data []byte) (StateVector, error) {
-	d, vector := decoder{data: data}, StateVector{}
-	for range d.readElements {
-		client, clock := d.readUint(), d.readUint()
-		vector[client] = clock
-	}
+	d := decoder{data: data}
+	vector := d.readStateVector()
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("invalid Yjs state vector: %w", err)
 	}
 	return vector, nil
+}
+
+func (d *decoder) readStateVector() StateVector {
+	vector := StateVector{}
+	for range d.readElements {
+		client, clock := d.readUint(), d.readUint()
+		vector[client] = clock
+	}
+	return vector
 }
 
 // Encode returns the same bytes as Y.encodeStateVector.

@@ -17,7 +17,7 @@ func (w wiring) NewStateMachine(replica *replication.Replica) replication.StateM
 	if location.IsShardKey(replica.Key()) {
 		return directory.NewShard(replica)
 	}
-	return document.New(replica, w.env.Clock, w.env.Self.Site, func(page *wire.Page) { w.sessions.Publish(replica.Key(), page) })
+	return document.New(replica, replica.Values(), w.env, func(page *wire.Page) { w.sessions.Publish(replica.Key(), page) })
 }
 
 // ReadReplica implements session.Handler. What a replica has applied is committed, whatever its role.

@@ -28,6 +28,7 @@ func (w wiring) ServeRequest(replica *replication.Replica, from *link.Peer, requ
 func (w wiring) serveMachine(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response)) {
 	switch machine := replica.StateMachine().(type) {
 	case *document.Split:
+		machine.ReleaseParked()
 		if machine.RefuseOtherHistory(request.HistoryId, reply) {
 			return
 		}

@@ -121,6 +121,8 @@ func (d *documentCopy) readParts(ctx context.Context) error {
 	if max(response.ExpiredSeq, response.ExpiredRequestSeq) > windowSeq || response.ExpiredSeq < firstExpiredSeq {
 		return errReplaced
 	}
+	// An update that is parked no longer is among the edits up to endSeq.
+	parkedUpdates := response.ParkedUpdates
 	for endSeq := response.Page.Seq; err == nil; {
 		if snapshot := response.Page.Snapshot; snapshot != nil && (snapshot.Seq > windowSeq || d.document.Seq > 0) {
 			return errReplaced
@@ -130,6 +132,9 @@ func (d *documentCopy) readParts(ctx context.Context) error {
 			break
 		}
 		response, err = d.readPage(ctx, newRead(d.document.Seq, nil))
+	}
+	if err == nil && len(parkedUpdates) > 0 {
+		d.document.Parts = append(d.document.Parts, disk.Encode(&wire.DocumentPart{ParkedUpdates: parkedUpdates}))
 	}
 	return err
 }

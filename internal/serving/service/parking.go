@@ -10,7 +10,7 @@ import (
 // Limits of one document's parked updates. A further one gets DOCUMENT_TOO_LARGE.
 const (
 	MaxParkedBytes = MaxEditBytes
-	MaxParkedCount = 1024
+	MaxParkedCount = 256
 )
 
 // NewParkingAppend returns the append that hands a document a Yjs update of subject, whose client has left. The owner

@@ -1,0 +1,222 @@
+package yjs
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Frontier is the state vector of a Y.Doc that has received some updates, and the IDs of the elements that it keeps
+// pending. It has no content. The order and the repetition of updates do not matter, so a frontier that lacks some
+// is a lower bound: an update that it would apply, the complete one applies too.
+type Frontier struct {
+	clocks StateVector
+	// pending has a non-empty list for each client with elements from its clock on.
+	pending         map[uint64]runList
+	pendingRunCount int
+	// awaited has the clients of which an element could make a pending one applicable.
+	awaited ClientSet
+}
+
+// NewFrontier returns the frontier of an empty document.
+func NewFrontier() *Frontier { return &Frontier{clocks: StateVector{}, pending: map[uint64]runList{}} }
+
+// StateVector returns what Y.encodeStateVector would encode. The caller must not modify it.
+func (f *Frontier) StateVector() StateVector { return f.clocks }
+
+// CountPendingRuns returns the number of separate runs of pending elements.
+func (f *Frontier) CountPendingRuns() int { return f.pendingRunCount }
+
+// isDirect reports whether all insertions of update follow from the state vector alone, as those of a keystroke do.
+func (f *Frontier) isDirect(update *Footprint) bool {
+	for _, insertion := range update.insertions {
+		clock := f.clocks[insertion.client]
+		for _, next := range insertion.runs {
+			first, second := next.dependencies[0], next.dependencies[1]
+			if next.start > clock || first.end > 0 && first.end > f.clocks[first.client] || second.end > 0 && second.end > f.clocks[second.client] {
+				return false
+			}
+			clock = max(clock, next.end)
+		}
+	}
+	return true
+}
+
+// Add includes the insertions of update.
+func (f *Frontier) Add(update *Footprint) {
+	if f.isDirect(update) && !update.InsertsForAny(f.awaited) {
+		for _, insertion := range update.insertions {
+			f.clocks[insertion.client] = max(f.clocks[insertion.client], insertion.runs[len(insertion.runs)-1].end)
+		}
+		return
+	}
+	for _, insertion := range update.insertions {
+		if runs := f.pending[insertion.client].addRuns(insertion.runs, f.clocks[insertion.client]); len(runs) > 0 {
+			f.pending[insertion.client] = runs
+		}
+	}
+	f.integratePending()
+}
+
+// integratePending has the same result in every order of the map.
+func (f *Frontier) integratePending() {
+	t := f.startTrial()
+	for client, runs := range f.pending {
+		t.integrateRuns(client, runs)
+	}
+	maps.Copy(f.clocks, t.clocks)
+	f.awaited, f.pendingRunCount = t.isWaiting, 0
+	for client, runs := range f.pending {
+		if runs = runs[runs.searchRun(f.clocks[client]):]; len(runs) > 0 {
+			f.pending[client] = runs
+		} else {
+			delete(f.pending, client)
+		}
+		f.pendingRunCount += len(runs)
+	}
+	if len(f.pending) == 0 {
+		f.pending, f.awaited = map[uint64]runList{}, nil // A map keeps its largest size.
+	}
+}
+
+// HasBase reports whether Yjs would apply every element that update adds. Those that are pending already do not count,
+// because a client that has loaded the document repeats them in its state.
+func (f *Frontier) HasBase(update *Footprint) bool {
+	if f.isDirect(update) {
+		return true
+	}
+	t := f.startTrial(update)
+	for _, insertion := range update.insertions {
+		t.integrateRuns(insertion.client, insertion.runs)
+		for _, next := range insertion.runs {
+			if !f.pending[insertion.client].containsRange(clockRange{max(next.start, t.getClock(insertion.client)), next.end}) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// IsFirstState reports whether the frontier is empty, and Yjs would apply some of update. Such an update is the
+// state of another server, whose deletions cannot remove anything that a reader of this document has seen.
+func (f *Frontier) IsFirstState(update *Footprint) bool {
+	if len(f.clocks)+len(f.pending) > 0 {
+		return false
+	}
+	t := f.startTrial(update)
+	for _, insertion := range update.insertions {
+		t.integrateRuns(insertion.client, insertion.runs)
+	}
+	return len(t.clocks) > 0
+}
+
+// HasDependencies reports whether Yjs would apply all of update, and then have every element that it requires.
+func (f *Frontier) HasDependencies(update *Footprint) bool {
+	return f.startTrial(update).isComplete(update)
+}
+
+// SelectComplete returns the indexes of the updates that each have their dependencies, or else of all that complete
+// each other. If there are none, that cannot change before the frontier gets an element of a client in awaited.
+func (f *Frontier) SelectComplete(updates []*Footprint) (indexes []int, awaited ClientSet) {
+	var candidates []int
+	for index, update := range updates {
+		if candidates = append(candidates, index); f.HasDependencies(update) {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) > 0 {
+		return indexes, nil
+	}
+	for awaited = (ClientSet{}); len(candidates) > 0; {
+		t, previousCount := f.startTrial(), len(candidates)
+		for _, index := range candidates {
+			t.addUpdate(updates[index])
+		}
+		candidates = slices.DeleteFunc(candidates, func(index int) bool { return !t.isComplete(updates[index]) })
+		if len(candidates) == previousCount {
+			return candidates, nil
+		}
+		maps.DeleteFunc(t.isWaiting, func(_ uint64, isWaiting bool) bool { return !isWaiting })
+		maps.Copy(awaited, t.isWaiting)
+	}
+	return nil, awaited
+}
+
+// trial finds what Yjs would apply if a frontier had further updates, and does not change the frontier.
+type trial struct {
+	frontier *Frontier
+	added    map[uint64]runList
+	// clocks has the entries that exceed those of the frontier.
+	clocks    StateVector
+	isWaiting ClientSet
+}
+
+func (f *Frontier) startTrial(updates ...*Footprint) *trial {
+	t := &trial{frontier: f, added: map[uint64]runList{}, clocks: StateVector{}, isWaiting: ClientSet{}}
+	for _, update := range updates {
+		t.addUpdate(update)
+	}
+	return t
+}
+
+func (t *trial) addUpdate(update *Footprint) {
+	for _, insertion := range update.insertions {
+		t.added[insertion.client] = t.added[insertion.client].addRuns(insertion.runs, 0)
+	}
+}
+
+func (t *trial) getClock(client uint64) uint64 {
+	return max(t.clocks[client], t.frontier.clocks[client])
+}
+
+func (t *trial) setClock(client, clock uint64) { t.clocks[client] = clock }
+
+func (t *trial) findRun(id itemID) (_ run, found bool) {
+	if pending, found := t.frontier.pending[id.client].findRun(id.clock); found {
+		return pending, true
+	}
+	return t.added[id.client].findRun(id.clock)
+}
+
+// integrateRuns reports whether Yjs would apply all of runs.
+func (t *trial) integrateRuns(client uint64, runs runList) bool {
+	return integrateElement(t, t.isWaiting, itemID{client, runs[len(runs)-1].end - 1})
+}
+
+func (t *trial) isComplete(update *Footprint) bool {
+	return !slices.ContainsFunc(update.insertions, func(insertion clientRuns) bool { return !t.integrateRuns(insertion.client, insertion.runs) }) &&
+		!slices.ContainsFunc(update.required, func(id itemID) bool { return !integrateElement(t, t.isWaiting, id) })
+}
+
+// Encode returns the stored form of the frontier: the state vector as Yjs encodes it, the number of clients with
+// pending elements, and for each its ID, its number of runs, and each run's start, length and two dependencies.
+func (f *Frontier) Encode() []byte {
+	buffer := appendUints(f.clocks.Encode(), uint64(len(f.pending)))
+	for _, client := range sortClients(f.pending) {
+		buffer = appendUints(buffer, client, uint64(len(f.pending[client])))
+		for _, next := range f.pending[client] {
+			first, second := next.dependencies[0], next.dependencies[1]
+			buffer = appendUints(buffer, next.start, next.getLength(), first.client, first.end, second.client, second.end)
+		}
+	}
+	return buffer
+}
+
+// ParseFrontier decodes the result of Frontier.Encode.
+func ParseFrontier(data []byte) (*Frontier, error) {
+	d, f := decoder{data: data}, NewFrontier()
+	f.clocks = d.readStateVector()
+	for range d.readElements {
+		client := d.readUint()
+		for range d.readElements {
+			start := d.readUint()
+			next := run{clockRange{start, start + d.readUint()}, [2]clientPrefix{{d.readUint(), d.readUint()}, {d.readUint(), d.readUint()}}}
+			f.pending[client] = append(f.pending[client], next)
+		}
+	}
+	if err := d.finish(); err != nil {
+		return nil, fmt.Errorf("invalid Yjs frontier: %w", err)
+	}
+	f.integratePending()
+	return f, nil
+}
