@@ -42,6 +42,8 @@ type pipeline struct {
 	rebuild *windowRebuild
 	// index is nil until the owner needs to know the document's Yjs elements.
 	index *yjsIndex
+	// hasOtherData is set once an append had data that is no Yjs update. It saves other applications the parsing.
+	hasOtherData bool
 	// isReservedForRestore is set from the proposal of the configuration that starts a restore's history.
 	isReservedForRestore bool
 }

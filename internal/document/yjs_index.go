@@ -41,6 +41,8 @@ type yjsIndex struct {
 	// frontier has the elements of the edits up to seq, and of the snapshot at snapshotIndex.
 	frontier           *yjs.Frontier
 	seq, snapshotIndex uint64
+	// hasOtherData is set if one of them is neither empty nor a Yjs update.
+	hasOtherData bool
 	// unsavedBytes is what the frontier has received since its last checkpoint, which had checkpointBytes.
 	unsavedBytes, checkpointBytes int
 	// large is nil unless a snapshot or an edit that has parts is being read.
@@ -55,9 +57,9 @@ type yjsIndex struct {
 type largeContent struct {
 	seq, snapshotIndex uint64
 	// data is nil until it is allocated, and scan until data has totalBytes.
-	data []byte
+	data       []byte
 	totalBytes int
-	scan *yjs.FootprintScan
+	scan       *yjs.FootprintScan
 }
 
 // getIndex requires a finalized cluster version, because the index proposes checkpoints and releases.
@@ -74,6 +76,7 @@ func (s *Split) getIndex() *yjsIndex {
 			panic(fmt.Sprintf("decode the Yjs checkpoint at seq %d: %v", checkpoint.Seq, err))
 		}
 		x.frontier, x.seq, x.snapshotIndex, x.checkpointBytes = frontier, checkpoint.Seq, checkpoint.SnapshotIndex, len(stored)
+		x.hasOtherData = checkpoint.HasOtherData
 	}
 	x.parking.load(x)
 	x.timer = s.env.Clock.NewTimer(func() {
@@ -100,17 +103,21 @@ func (p *pipeline) stopIndex() {
 }
 
 // checkBase returns the footprint of data, or nil if no index needs it, and why data cannot be the next edit.
+//
+// Plain sessions set no flag, so a document without one counts as a Yjs document while it holds nothing else.
 func (s *Split) checkBase(data []byte, arrival arrivedAppend) (*yjs.Footprint, *wire.Error) {
 	p := s.pipeline
-	isYjs := (p.state.Flags|arrival.request.Flags)&wire.FlagYjs != 0
-	if !isYjs && p.index == nil || !s.env.ClusterVersion.IsFinalized() {
+	isFlagged := (p.state.Flags|arrival.request.Flags)&wire.FlagYjs != 0
+	if !isFlagged && p.hasOtherData && p.index == nil || len(data) == 0 || !s.env.ClusterVersion.IsFinalized() {
 		return nil, nil
 	}
 	footprint, err := arrival.getFootprint(data)
-	if err != nil || !isYjs {
-		return footprint, nil // checkEdit and the gateways refuse what a Yjs document cannot take.
+	if err != nil {
+		p.hasOtherData = true // checkEdit and the gateways refuse what a flagged document cannot take.
+		return nil, nil
 	}
-	if p.index == nil && !footprint.IsReplacement() && !isLargeEdit(data) && p.state.Seq < s.state.YjsCheckpointSeq+maxUnindexedEditCount {
+	isIndexDue := footprint.HasInsertions() && (isLargeEdit(data) || p.state.Seq >= s.state.YjsCheckpointSeq+maxUnindexedEditCount)
+	if p.index == nil && !footprint.IsReplacement() && !isIndexDue {
 		return nil, nil
 	}
 	x := s.getIndex()
@@ -121,9 +128,11 @@ func (s *Split) checkBase(data []byte, arrival arrivedAppend) (*yjs.Footprint, *
 		return footprint, nil
 	}
 	switch hasBase, isKnown := x.decide(footprint, (*yjs.Frontier).HasBase); {
+	case hasBase, !isFlagged && x.hasOtherData:
+		return footprint, nil
 	case !isKnown:
 		return nil, errIndexBehind
-	case hasBase || x.frontier.IsFirstState(footprint):
+	case x.frontier.IsFirstState(footprint), !isFlagged && len(x.frontier.StateVector()) == 0:
 		return footprint, nil
 	case footprint.IsReplacement():
 		return nil, wire.NewError(wire.ErrorCode_ERROR_CODE_MISSING_YJS_DEPENDENCY,
@@ -282,6 +291,8 @@ func (x *yjsIndex) addFootprint(seq, snapshotIndex uint64, footprint *yjs.Footpr
 	x.unsavedBytes += sizeBytes + editOverheadBytes
 	if footprint != nil {
 		x.frontier.Add(footprint)
+	} else if sizeBytes > 0 {
+		x.hasOtherData = true
 	}
 	if snapshotIndex != 0 || footprint != nil && footprint.InsertsForAny(x.parking.awaited) {
 		x.parking.awaited = nil
@@ -309,7 +320,7 @@ func (x *yjsIndex) recordSnapshot(command *wire.DocumentCommand) {
 }
 
 func (x *yjsIndex) addCheckpoint(command *wire.DocumentCommand) {
-	command.YjsCheckpoint = &wire.YjsCheckpoint{Seq: x.seq, SnapshotIndex: x.snapshotIndex, Frontier: x.frontier.Encode()}
+	command.YjsCheckpoint = &wire.YjsCheckpoint{Seq: x.seq, SnapshotIndex: x.snapshotIndex, Frontier: x.frontier.Encode(), HasOtherData: x.hasOtherData}
 	x.unsavedBytes, x.checkpointBytes = 0, len(command.YjsCheckpoint.Frontier)
 }
 

@@ -539,7 +539,9 @@ type YjsCheckpoint struct {
 	Seq           uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	SnapshotIndex uint64 `protobuf:"varint,2,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	// An encoded yjs.Frontier.
-	Frontier      []byte `protobuf:"bytes,3,opt,name=frontier,proto3" json:"frontier,omitempty"`
+	Frontier []byte `protobuf:"bytes,3,opt,name=frontier,proto3" json:"frontier,omitempty"`
+	// One of them is neither empty nor a Yjs update.
+	HasOtherData  bool `protobuf:"varint,4,opt,name=has_other_data,json=hasOtherData,proto3" json:"has_other_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +595,13 @@ func (x *YjsCheckpoint) GetFrontier() []byte {
 		return x.Frontier
 	}
 	return nil
+}
+
+func (x *YjsCheckpoint) GetHasOtherData() bool {
+	if x != nil {
+		return x.HasOtherData
+	}
+	return false
 }
 
 // ParkingChange adds parked updates, and then removes others.
@@ -1708,11 +1717,12 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0fanonymous_count\x18\x1a \x01(\rR\x0eanonymousCount\x12F\n" +
 	"\x0frebuilt_clients\x18\x1b \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\x0erebuiltClients\x12D\n" +
 	"\x0eyjs_checkpoint\x18\x1e \x01(\v2\x1d.bivane.disk.v1.YjsCheckpointR\ryjsCheckpoint\x12D\n" +
-	"\x0eparking_change\x18\x1f \x01(\v2\x1d.bivane.disk.v1.ParkingChangeR\rparkingChange\"d\n" +
+	"\x0eparking_change\x18\x1f \x01(\v2\x1d.bivane.disk.v1.ParkingChangeR\rparkingChange\"\x8a\x01\n" +
 	"\rYjsCheckpoint\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\x12\x1a\n" +
-	"\bfrontier\x18\x03 \x01(\fR\bfrontier\"\x94\x01\n" +
+	"\bfrontier\x18\x03 \x01(\fR\bfrontier\x12$\n" +
+	"\x0ehas_other_data\x18\x04 \x01(\bR\fhasOtherData\"\x94\x01\n" +
 	"\rParkingChange\x122\n" +
 	"\x05added\x18\x01 \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\x05added\x12,\n" +
 	"\x12removed_client_ids\x18\x02 \x03(\tR\x10removedClientIds\x12!\n" +

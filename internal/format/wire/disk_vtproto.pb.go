@@ -192,6 +192,7 @@ func (m *YjsCheckpoint) CloneVT() *YjsCheckpoint {
 	r := new(YjsCheckpoint)
 	r.Seq = m.Seq
 	r.SnapshotIndex = m.SnapshotIndex
+	r.HasOtherData = m.HasOtherData
 	if rhs := m.Frontier; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1126,6 +1127,16 @@ func (m *YjsCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasOtherData {
+		i--
+		if m.HasOtherData {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Frontier) > 0 {
 		i -= len(m.Frontier)
@@ -2446,6 +2457,9 @@ func (m *YjsCheckpoint) SizeVT() (n int) {
 	l = len(m.Frontier)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasOtherData {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4318,6 +4332,26 @@ func (m *YjsCheckpoint) UnmarshalVT(dAtA []byte) error {
 				m.Frontier = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOtherData = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

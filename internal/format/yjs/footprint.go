@@ -125,9 +125,9 @@ func ParseFootprint(data []byte) (*Footprint, error) {
 }
 
 func (d *updateDecoder) readFootprint() (*Footprint, error) {
-	footprint, blockCount := &Footprint{insertions: make([]clientRuns, d.readCount())}, 0
-	for index := range footprint.insertions {
-		footprint.insertions[index] = d.readRuns(&blockCount)
+	footprint, blockCount := &Footprint{}, 0
+	for remainingCount := d.readCount(); remainingCount > 0 && d.err == nil; remainingCount-- {
+		footprint.insertions = append(footprint.insertions, d.readRuns(&blockCount))
 	}
 	sortSections(&d.decoder, footprint.insertions, func(section clientRuns) uint64 { return section.client })
 	footprint.insertions = slices.DeleteFunc(footprint.insertions, func(section clientRuns) bool { return len(section.runs) == 0 })
@@ -168,8 +168,11 @@ func (d *updateDecoder) readRuns(blockCount *int) clientRuns {
 	return clientRuns{id.client, runs}
 }
 
+// HasInsertions reports whether the update holds at least one element.
+func (f *Footprint) HasInsertions() bool { return len(f.insertions) > 0 }
+
 // IsReplacement reports whether the update both inserts and deletes.
-func (f *Footprint) IsReplacement() bool { return f.hasDeletions && len(f.insertions) > 0 }
+func (f *Footprint) IsReplacement() bool { return f.hasDeletions && f.HasInsertions() }
 
 // RequireVector makes the elements of vector dependencies, like those that the update deletes.
 func (f *Footprint) RequireVector(vector StateVector) {

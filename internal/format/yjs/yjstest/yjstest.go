@@ -33,3 +33,13 @@ func EncodeInsertion(client, clock int, text string) []byte {
 func EncodeDeletion(client, clock, length int) []byte {
 	return Encode(0, 1, client, 1, clock, length)
 }
+
+// EncodeInsertionAfter returns the update in which client types text after the character of originClient at originClock.
+func EncodeInsertionAfter(client, clock int, text string, originClient, originClock int) []byte {
+	return Encode(1, 1, client, clock, byte(0x84), originClient, originClock, text, 0)
+}
+
+// JoinReplacement returns one update with the insertions of insertion, which deletes nothing, and the deletions of deletion.
+func JoinReplacement(insertion, deletion []byte) []byte {
+	return Encode(insertion[:len(insertion)-1], deletion[1:])
+}
