@@ -1,6 +1,7 @@
 package yjs
 
 import (
+	"cmp"
 	"slices"
 	"unicode/utf8"
 )
@@ -15,13 +16,15 @@ const (
 // Pieces is an update, cut so that one receiver can get it in parts. It is immutable.
 //
 // An editor must not see a part by itself: y-prosemirror deletes a node whose required children have
-// not arrived. Yjs keeps a client's elements pending until it has all earlier ones, but it applies
-// deletions at once. So the last part has all deletions and, of each client, the first element that the
-// receiver lacks. The other pieces descend.
+// not arrived. Every implementation keeps an element pending while it lacks the element's origins or parent. A gap in the
+// clocks is not enough: Yjs 13 waits for it to close, but Yjs 14 and yrs do not. So the last part has all deletions,
+// and every element that the receiver could place without another one of the update. The other pieces descend.
 type Pieces struct {
 	// body holds the elements that depend on those in tail, which is never divided.
 	body, tail []piece
 	sizeBytes  int
+	// isChain is set if every element but the first has its predecessor as its origin.
+	isChain bool
 }
 
 // piece is a block, or a deleted range if its encoding is nil.
@@ -40,24 +43,31 @@ func (u *Update) Divide(vector StateVector) (pieces Pieces) {
 			pieces.tail = append(pieces.tail, piece{deletion.client, block{clockRange: deleted}})
 		}
 	}
-	for _, insertion := range u.insertions {
-		blocks := insertion.blocks
-		if clock := vector[insertion.client]; clock > 0 {
-			if blocks, _ = subtractBlocks(insertion, rangeSet{{0, clock}}); len(blocks) == 0 {
-				continue
+	pieces.isChain = true
+	for _, insertion := range u.SelectInsertions(vector).insertions {
+		start := len(pieces.body)
+		for index, source := range insertion.blocks {
+			header, first := source.decode(), len(pieces.body)
+			isHeldBack := index == 0 || !header.hasMissingReference(vector)
+			if pieces.body = appendPieces(pieces.body, insertion.client, source, isHeldBack); isHeldBack {
+				pieces.tail = append(pieces.tail, pieces.body[first])
+				pieces.body = slices.Delete(pieces.body, first, first+1)
+			}
+			if index > 0 && (header.flags&flagOrigin == 0 || header.origin != itemID{insertion.client, insertion.blocks[index-1].end - 1}) {
+				pieces.isChain = false
 			}
 		}
-		start := len(pieces.body)
-		for index, source := range blocks {
-			pieces.body = appendPieces(pieces.body, insertion.client, source, index == 0)
-		}
 		slices.Reverse(pieces.body[start:])
-		last := len(pieces.body) - 1
-		pieces.tail = append(pieces.tail, pieces.body[last])
-		pieces.body = pieces.body[:last]
 	}
 	pieces.sizeBytes = measurePieces(pieces.body) + measurePieces(pieces.tail)
 	return pieces
+}
+
+// hasMissingReference reports whether a receiver with vector lacks an origin or the parent of the item.
+func (i *item) hasMissingReference(vector StateVector) bool {
+	isMissing := func(id itemID) bool { return id.clock >= vector[id.client] }
+	return i.flags&flagOrigin != 0 && isMissing(i.origin) || i.flags&flagRightOrigin != 0 && isMissing(i.rightOrigin) ||
+		i.hasParent && isMissing(i.parent)
 }
 
 // appendPieces cuts source in ascending order. With isFirst, its first element is a piece of its own.
@@ -98,8 +108,8 @@ func (c *contentCursor) countClocks(minBytes int) (length uint64) {
 func (p Pieces) IsEmpty() bool { return p.sizeBytes == 0 }
 
 // IsAtomicForAnyReceiver reports whether the receiver may get other updates between the parts. That holds
-// for the insertions of one client without deletions: a part that applies early takes all later elements along.
-func (p Pieces) IsAtomicForAnyReceiver() bool { return len(p.tail) <= 1 }
+// for one client's consecutive insertions without deletions: a part that applies early takes all later elements along.
+func (p Pieces) IsAtomicForAnyReceiver() bool { return len(p.tail) <= 1 && p.isChain }
 
 // SizeBytes estimates the size of the update that is left.
 func (p Pieces) SizeBytes() int { return p.sizeBytes }
@@ -146,7 +156,7 @@ func encodePieces(pieces []piece) []byte {
 	}
 	var update Update
 	for _, client := range sortClients(blocks) {
-		slices.Reverse(blocks[client])
+		slices.SortFunc(blocks[client], func(a, b block) int { return cmp.Compare(a.start, b.start) })
 		update.insertions = append(update.insertions, clientBlocks{client, blocks[client]})
 	}
 	for _, client := range sortClients(deleted) {
