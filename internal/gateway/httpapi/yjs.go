@@ -49,6 +49,8 @@ type Target struct {
 	ClientID string
 	// KeepsDeleted makes the document keep deleted content from now on.
 	KeepsDeleted bool
+	// RequiresGCChoice refuses the import of a state with deleted content, because the request has no parameter gc.
+	RequiresGCChoice bool
 	// ReceivedAt starts the deadline of the request. The zero value means the time of the call.
 	ReceivedAt time.Time
 }
@@ -97,7 +99,7 @@ func (c *call) storeYjsUpdate() *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	c.target.ReceivedAt = c.receivedAt
+	c.target.ReceivedAt, c.target.RequiresGCChoice = c.receivedAt, !c.query.values.Has("gc")
 	seq, failure := c.config.Yjs.StoreUpdate(c.request.Context(), c.target, data)
 	if failure == nil {
 		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: seq})

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -31,6 +32,8 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	if err != nil {
 		return 0, protocol.NewError(protocol.CodeInvalidYjsUpdate, "the body is an %v", err)
 	}
+	// Concatenated updates are no state.
+	target.RequiresGCChoice = target.RequiresGCChoice && bytes.Equal(update.Encode(), data)
 	memory := h.newHistoryMemory()
 	defer memory.Release()
 	// The request has reserved data itself.
@@ -82,7 +85,7 @@ func (h *Handler) loadForUpdate(
 	ctx context.Context, target httpapi.Target, update *yjs.Update, memory *historyMemory,
 ) (*storedHistory, *protocol.Error) {
 	empty := history{document: yjs.Document{KeepsDeleted: target.KeepsDeleted}}
-	refusal := empty.checkDependencies(target, update)
+	refusal := empty.checkUpdate(target, update)
 	if refusal == nil && update.MemoryBytes() > service.MaxDocumentBytes {
 		empty.document.Apply(update)
 		refusal = checkSize(update, len(empty.document.EncodeDifference(nil)))
@@ -95,12 +98,25 @@ func (h *Handler) loadForUpdate(
 	case failure == nil && target.ComparesContent && loaded.document.HasConflict(update):
 		return nil, protocol.NewError(protocol.CodeYjsIDConflict, "the document has other content under an ID of the update at seq %d", loaded.seq)
 	case failure == nil:
-		return loaded, loaded.checkDependencies(target, update)
+		return loaded, loaded.checkUpdate(target, update)
 	case failure.Code == protocol.CodeNotFound && target.HistoryID == 0:
 		return nil, cmp.Or(refusal, failure)
 	default:
 		return nil, failure
 	}
+}
+
+// checkUpdate takes an update for an empty document to be an import, if Yjs can read something from it. The state of another
+// server has all deletions that it ever received, so they say nothing about its pending insertions.
+func (h *history) checkUpdate(target httpapi.Target, update *yjs.Update) *protocol.Error {
+	if target.RequiresDependencies || !update.HasDeletions() || !h.document.IsEmpty() || !update.IsReadableState() {
+		return h.checkDependencies(target, update)
+	}
+	if target.RequiresGCChoice && !h.document.KeepsDeleted && update.IsStateWithDeletedContent() {
+		return protocol.NewError(protocol.CodeInvalidRequest, "the state has deleted content, as that of a Y.Doc with gc: false does; "+
+			"pass gc=false to keep it for Y.snapshot versions, or gc=true to discard it")
+	}
+	return nil
 }
 
 // checkDependencies lets the PATCH requests of a job arrive in any order, unless one would lose the content
@@ -132,12 +148,17 @@ func (h *Handler) submitAppend(ctx context.Context, target httpapi.Target, loade
 // planUpdate is planAppend, but returns no append if the document has all of update. hasDeletions includes
 // the deletions that Yjs derives, such as that of a concurrent map value.
 func (h *history) planUpdate(update *yjs.Update) (request *wire.Append, hasDeletions bool, failure *protocol.Error) {
-	if h.document.Subtract(update).IsEmpty() {
+	missing := h.document.Subtract(update)
+	if missing.IsEmpty() {
 		return nil, false, nil
 	}
 	added, sizeBytes := h.document.PlanMerge([]*yjs.Update{update})
+	hasDeletions = added.HasDeletions()
+	if hasDeletions && !missing.HasDeletions() && !h.document.HasDependencies(added) {
+		added = added.SelectInsertions(nil) // The owner would take the derived deletions for those of a replacement.
+	}
 	request, failure = h.createAppend(added, sizeBytes)
-	return request, added.HasDeletions(), failure
+	return request, hasDeletions, failure
 }
 
 // planAppend returns an append, without a client, of one edit with everything that updates add. The
