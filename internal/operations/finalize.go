@@ -38,7 +38,8 @@ func (m *Manager) FinalizeUpgrade(done func(error)) {
 	})
 }
 
-// checkFinalization needs no list of the absent nodes: if no split is under-replicated, none depends on them.
+// checkFinalization needs no list of the absent nodes: if no split is under-replicated, none depends on them. If no node
+// is absent, none will be refused. Splits that have lost their quorum must then pass, because their revival needs the new version.
 func checkFinalization(status *wire.ClusterStatus) error {
 	var oldNames []string
 	for _, node := range status.Nodes {
@@ -52,8 +53,9 @@ func checkFinalization(status *wire.ClusterStatus) error {
 	case len(oldNames) > 0:
 		return fmt.Errorf("%d nodes do not support cluster version %d: upgrade %s",
 			len(oldNames), version.MaxCluster, strings.Join(oldNames[:min(len(oldNames), maxNamedNodes)], ", "))
-	case status.UnderReplicatedSplits > 0:
-		return fmt.Errorf("%d splits are under-replicated, and may need a node that is down: start those nodes, or wait for the repair",
+	case status.UnderReplicatedSplits > 0 && status.UnreachableNodes > 0:
+		return fmt.Errorf("%d splits are under-replicated, and may need a node that is down: "+
+			"start those nodes, wait for the repair, or run `bivane node remove --lost` for those that are gone",
 			status.UnderReplicatedSplits)
 	default:
 		return nil

@@ -95,3 +95,21 @@ func TestFinalizationEndsTheConnectionsOfAnOldNode(t *testing.T) {
 	}
 	s.writeAt("A")
 }
+
+// A revival needs the finalization, so the splits that wait for a revival must not prevent it.
+func TestFinalizationSucceedsAfterTheNodesOfALostQuorumAreRemoved(t *testing.T) {
+	s := newUnfinalizedScript(t)
+	lostNodes, node := s.getNodes("BC"), s.getNode("A")
+	for _, lost := range lostNodes {
+		lost.Crash()
+	}
+	s.runFor(time.Minute)
+	require.ErrorContains(t, s.finalizeAt("A"), "under-replicated")
+
+	for _, lost := range lostNodes {
+		node.Do(func() { testbed.GetFabric(node).Membership().DeclareLost("", lost.Self.Name, func() {}) })
+	}
+	s.runFor(time.Minute)
+	require.NoError(t, s.finalizeAt("A"))
+	require.Equal(t, len(s.Nodes())-len(lostNodes), s.countFinalizedNodes())
+}
