@@ -19,39 +19,50 @@ func (m *Manager) CheckStop(selection StopSelection, done func(*wire.StopCheck, 
 	}
 	m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
 		m.collectSites(slices.Concat(reached, unreachable), true, func(collected *collection) {
-			done(checkStop(selection, collected.status.Nodes, collected.dependencies))
+			m.auditHomeShards(collected, true, func(audit *auditResult) {
+				audit.addToStatus(collected.status)
+				done(checkStop(selection, collected.status, collected.dependencies))
+			})
 		})
 	})
 }
 
 // checkStop needs only what each node reports about its own stop, which release 0.3.0 does too. If each selected node can stop
 // alone, and none counts on another of them, then no group loses a voter that its quorum was counted with.
-func checkStop(selection StopSelection, nodes []*wire.NodeStatus, dependencies []*wire.StopDependency) (*wire.StopCheck, error) {
-	selected, err := selection.selectNodes(nodes)
+//
+// A node that does not report may be serving behind a partition. It can stop only if every split has a quorum without it.
+func checkStop(selection StopSelection, status *wire.ClusterStatus, dependencies []*wire.StopDependency) (*wire.StopCheck, error) {
+	selected, err := selection.selectNodes(status.Nodes)
 	if err != nil {
 		return nil, err
 	}
 	check := &wire.StopCheck{}
-	for _, node := range nodes {
+	for _, node := range status.Nodes {
 		if selected[node.Name] == nil {
 			continue
 		}
 		check.Nodes = append(check.Nodes, node.Name)
-		if node.State != StateUnreachable && !node.SafeToStop {
+		switch isReachable := node.State != StateUnreachable; {
+		case isReachable && !node.SafeToStop:
 			check.Reasons = append(check.Reasons, fmt.Sprintf("a split needs node %q for its quorum", node.Name))
+		case !isReachable && status.UnavailableSplits > 0:
+			check.Reasons = append(check.Reasons, fmt.Sprintf(
+				"node %q did not report, and %d splits have no quorum among the nodes that did", node.Name, status.UnavailableSplits))
 		}
 	}
 	for _, dependency := range dependencies {
 		for _, name := range dependency.VoterNodes {
 			switch voter := selected[name]; {
 			case voter != nil && selected[dependency.Node] != nil:
-				check.Reasons = append(check.Reasons, fmt.Sprintf("nodes %q and %q have voters of the same split", dependency.Node, name))
+				check.Reasons = append(check.Reasons, fmt.Sprintf("nodes %q and %q have voters of the same split",
+					min(dependency.Node, name), max(dependency.Node, name)))
 			case voter.GetState() == StateUnreachable:
 				check.Reasons = append(check.Reasons, fmt.Sprintf("node %q did not report, but serves with node %q", name, dependency.Node))
 			}
 		}
 	}
 	slices.Sort(check.Reasons)
+	check.Reasons = slices.Compact(check.Reasons)
 	check.SafeToStop, check.Reasons = len(check.Reasons) == 0, check.Reasons[:min(len(check.Reasons), maxNamedNodes)]
 	return check, nil
 }

@@ -17,6 +17,7 @@ func TestCheckStop(t *testing.T) {
 		{Name: "oxford-1", Site: "oxford", FailureDomain: "britain"},
 		{Name: "rome-1", Site: "rome", FailureDomain: "italy", State: StateUnreachable},
 	}
+	status := &wire.ClusterStatus{Nodes: nodes}
 	dependencies := []*wire.StopDependency{
 		{Node: "paris-1", VoterNodes: []string{"london-1"}}, {Node: "london-1", VoterNodes: []string{"rome-1"}},
 	}
@@ -31,7 +32,7 @@ func TestCheckStop(t *testing.T) {
 		"a node that only others reach":        {StopSelection{Sites: []string{"rome"}}, "did not report"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			check, err := checkStop(test.selection, nodes, dependencies)
+			check, err := checkStop(test.selection, status, dependencies)
 			require.NoError(t, err)
 			require.Equal(t, test.expectedReason == "", check.SafeToStop, check.Reasons)
 			if !check.SafeToStop {
@@ -39,8 +40,8 @@ func TestCheckStop(t *testing.T) {
 			}
 		})
 	}
-	_, err := checkStop(StopSelection{Sites: []string{"paris", "pairs"}}, nodes, dependencies)
+	_, err := checkStop(StopSelection{Sites: []string{"paris", "pairs"}}, status, dependencies)
 	require.ErrorContains(t, err, `no site "pairs"`)
-	_, err = checkStop(StopSelection{}, nodes, dependencies)
+	_, err = checkStop(StopSelection{}, status, dependencies)
 	require.ErrorContains(t, err, "at least one")
 }

@@ -62,6 +62,8 @@ func readRefusal(response *http.Response) *Error {
 	}
 	if refusal.Code == protocol.CodeUnknownEndpoint {
 		refusal.Detail += "; this is a node's client port, not its admin port"
+	} else if refusal.Code == "" && refusal.Status == http.StatusNotFound {
+		refusal.Detail += "; the node may run an earlier release, which lacks this command"
 	}
 	return refusal
 }
