@@ -44,6 +44,7 @@ func printFaultCounts(table io.Writer, status *wire.ClusterStatus) {
 	}
 	printCount("Unavailable home shards", status.UnavailableHomeShards)
 	printCount("Documents without a reachable replica", status.UnreachableDocuments)
+	printCount("Documents with an unfinished restore", status.RestoringDocuments)
 	printCount("Lost documents", status.LostDocuments)
 	printCount(fmt.Sprintf("Documents with more than %d replicas", status.TargetReplicas), status.OverReplicatedSplits)
 }

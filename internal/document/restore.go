@@ -3,6 +3,7 @@ package document
 import (
 	"cmp"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -12,12 +13,22 @@ func (s *Split) checkRestored() *wire.Error {
 	applied := s.state.Restore
 	hasStarted := applied != nil || s.log.Configuration().CreatedByRestore ||
 		s.pipeline != nil && (s.pipeline.state.Restore != nil || s.pipeline.isReservedForRestore)
-	hasFinished := applied != nil && applied.PartIndex+1 == applied.PartCount
-	if !hasStarted || hasFinished {
+	if !hasStarted || isLastPart(applied) {
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the document is being restored; if `bivane restore` was interrupted, run it again")
+}
+
+func isLastPart(part *wire.Restore) bool { return part != nil && part.PartIndex+1 == part.PartCount }
+
+// IsRestoring reports whether the document refuses clients because its restore has not finished.
+func (s *Split) IsRestoring() bool { return s.checkRestored() != nil }
+
+// HasStoredLastPart reports whether the checkpoint in values is from after the end of a restore.
+func HasStoredLastPart(values Values) bool {
+	stored, _ := values.Get(stateName)
+	return isLastPart(disk.Decode[wire.DocumentState](stored).Restore)
 }
 
 // IsFirstPart reports whether Restore would accept request as the document's first content.

@@ -30,10 +30,33 @@ func (r *rateMeter) addEvents(now time.Duration, count int) {
 	r.count += count
 }
 
-// computeRate returns the events for each unit of time in the last complete window.
-func (r *rateMeter) computeRate(now, unit time.Duration) float32 {
+// computeRate returns the events a second in the last complete window.
+func (r *rateMeter) computeRate(now time.Duration) float32 {
 	r.addEvents(now, 0)
-	return float32(float64(r.previousCount) * float64(unit) / float64(rateWindow))
+	return float32(float64(r.previousCount) / rateWindow.Seconds())
+}
+
+// minuteCounter counts the events of the last minute, to the second, without a timer.
+type minuteCounter [time.Minute / time.Second]struct {
+	second time.Duration
+	count  int
+}
+
+func (c *minuteCounter) addEvent(now time.Duration) {
+	bucket := &c[now%time.Minute/time.Second]
+	if second := now.Truncate(time.Second); bucket.second != second {
+		bucket.second, bucket.count = second, 0
+	}
+	bucket.count++
+}
+
+func (c *minuteCounter) countEvents(now time.Duration) (count int) {
+	for _, bucket := range c {
+		if now-bucket.second < time.Minute {
+			count += bucket.count
+		}
+	}
+	return count
 }
 
 type ownerChange struct {
@@ -43,7 +66,8 @@ type ownerChange struct {
 
 // activity is the recent work of a node.
 type activity struct {
-	edits, moves rateMeter
+	edits rateMeter
+	moves minuteCounter
 	// ownerChanges is oldest first.
 	ownerChanges []ownerChange
 }
@@ -56,7 +80,7 @@ func (m *Manager) RecordOwnerChange(documentID, fromSite string, isFailover bool
 	change := ownerChange{documentID, fromSite, "failover", m.Env.Clock.Now()}
 	if !isFailover {
 		change.cause = "move"
-		m.activity.moves.addEvents(change.time, 1)
+		m.activity.moves.addEvent(change.time)
 	}
 	changes := append(m.activity.ownerChanges, change)
 	m.activity.ownerChanges = changes[max(0, len(changes)-maxSiteMoves):]

@@ -175,4 +175,10 @@ func (r *auditResult) addToStatus(status *wire.ClusterStatus) {
 			"%d home shards have no reachable replica, so the counts may lack some of their documents: bring back the unreachable nodes",
 			r.unreachableShards))
 	}
+	if status.UnavailableHomeShards > 0 && slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.RecoveringReplicas > 0 }) {
+		// A running owner does not know why its followers have not recovered.
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"restarted replicas may wait for %d unavailable home shards, and the counts may lack some of those documents: bring back the shards' nodes",
+			status.UnavailableHomeShards))
+	}
 }

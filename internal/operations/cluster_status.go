@@ -106,8 +106,9 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 	cluster.ClusterVersion = uint32(m.Env.ClusterVersion.GetCluster())
 	cluster.TargetReplicas = uint32(m.Repairer.GetVoterTarget())
 	collected := &collection{status: cluster, sites: sites, sitesByNode: map[string]string{}}
+	query := &wire.StatusQuery{WholeSite: true, Fresh: isFresh, IsFromConnectedNode: !m.Links.IsIsolated()}
 	host.RunForEach(sites, func(site *overlay.Site, finish func()) {
-		m.querySite(site, &wire.StatusQuery{WholeSite: true, Fresh: isFresh}, func(status *wire.SiteStatus) {
+		m.querySite(site, query, func(status *wire.SiteStatus) {
 			m.addSiteStatus(cluster, site, status)
 			for _, node := range status.Nodes {
 				collected.sitesByNode[node.Name] = site.Name()
@@ -128,6 +129,7 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 		cluster.Unavailable = repair.SelectWorst(cluster.Unavailable)
 		cluster.SettingDifferences = listSettingDifferences(collected.settings)
 		checkReplicaSettings(cluster)
+		explainWaitingSplits(cluster)
 		revokeSafeToStop(cluster.Nodes, collected.dependencies)
 		done(collected)
 	})
@@ -171,6 +173,7 @@ func (m *Manager) addSiteStatus(cluster *wire.ClusterStatus, site *overlay.Site,
 		summary.MovesPerMinute += node.MovesPerMinute
 		cluster.UnderReplicatedSplits += node.UnderReplicatedSplits
 		cluster.UnavailableSplits += node.UnavailableSplits
+		cluster.RestoringDocuments += node.RestoringDocuments
 		cluster.Nodes = append(cluster.Nodes, node)
 	}
 	summary.ReachableNodes = summary.NodeCount - stateCounts[StateUnreachable]

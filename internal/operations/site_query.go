@@ -109,7 +109,7 @@ func (m *Manager) answerRelayedQuery(query *wire.StatusQuery, done func(*wire.Si
 
 // newNodeQuery returns what query asks of each node.
 func newNodeQuery(query *wire.StatusQuery) *wire.StatusQuery {
-	return &wire.StatusQuery{Fresh: query.Fresh, DocumentPrefix: query.DocumentPrefix, Audit: query.Audit}
+	return &wire.StatusQuery{Fresh: query.Fresh, DocumentPrefix: query.DocumentPrefix, Audit: query.Audit, IsFromConnectedNode: query.IsFromConnectedNode}
 }
 
 func listIdentities(nodes []*overlay.Node) (identities []*wire.Node) {

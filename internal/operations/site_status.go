@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -32,9 +31,17 @@ const (
 
 func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatus)) {
 	describe := func(census verifiedCensus) {
+		isCutOff := query.IsFromConnectedNode && m.Links.IsIsolated()
+		if isCutOff {
+			// This node would blame the healthy voters of its splits, which count those splits themselves.
+			census.UnderReplicatedSplits, census.UnavailableSplits, census.UnavailableShardCount, census.Unavailable = 0, 0, 0, nil
+			census.Splits, census.RestoringDocuments = 0, 0
+		}
 		dormant := m.Engine.ListDormant(maxCountedDormant)
+		node := m.describeLocalNode(census, len(dormant))
+		node.CutOff = isCutOff
 		done(&wire.SiteStatus{
-			Nodes: []*wire.NodeStatus{m.describeLocalNode(census, len(dormant))}, RecentMoves: m.listOwnerChanges(),
+			Nodes: []*wire.NodeStatus{node}, RecentMoves: m.listOwnerChanges(),
 			ShardReplicas: census.Shards, Stores: m.describeStore(census.Inventory, dormant),
 			Quarantined: m.Engine.ListQuarantined(maxQuarantinedPerNode),
 			Unavailable: repair.SelectWorst(census.Unavailable), UnavailableHomeShards: uint32(census.UnavailableShardCount),
@@ -121,10 +128,10 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	status.RecoveringReplicas = uint32(replicas.RecoveringReplicas)
 	status.DamagedRanges, status.QuarantinedReplicas = uint32(replicas.DamagedRanges), uint32(replicas.QuarantinedReplicas)
 	status.UnregisteredReplicas = uint32(replicas.UnregisteredReplicas)
-	status.BlockedReplicas = uint32(census.BlockedReplicas)
+	status.BlockedReplicas, status.RestoringDocuments = uint32(census.BlockedReplicas), uint32(census.RestoringDocuments)
 	status.Sessions = uint32(m.Sessions.SessionCount())
-	status.EditsPerSecond = m.activity.edits.computeRate(now, time.Second)
-	status.MovesPerMinute = m.activity.moves.computeRate(now, time.Minute)
+	status.EditsPerSecond = m.activity.edits.computeRate(now)
+	status.MovesPerMinute = float32(m.activity.moves.countEvents(now))
 	status.ActiveMoves = uint32(transfers.ActiveMoves)
 	status.QueuedTransfers = uint32(transfers.AdmissionQueueLength)
 	return status

@@ -154,10 +154,12 @@ func (r *Recovery) describeBlockedQuorum(key string, configuration *wire.Configu
 	return description
 }
 
-// IsBlocked reports whether the replica with state is recovering, and waits for a node that is unavailable.
+// IsBlocked reports whether the replica with state is recovering, and waits for a node or a home shard that is unavailable.
 func (r *Recovery) IsBlocked(key string, state *wire.ReplicaState) bool {
 	isAwaited := func(member *wire.Member) bool { return r.isBlocking(r.links.GetPeer(member.Node)) }
-	return r.engine.IsRecovering(state) && (slices.ContainsFunc(state.Record.Configuration.Members, isAwaited) || r.describeOwnObstacle(key) != "")
+	// A large node remembers the obstacles of only some of its replicas, but the delay of every home shard.
+	return r.engine.IsRecovering(state) && (slices.ContainsFunc(state.Record.Configuration.Members, isAwaited) || r.describeOwnObstacle(key) != "" ||
+		!location.IsShardKey(key) && r.homeReader.describeDelay(location.HomeShardKey(key)) != nil)
 }
 
 // DescribeProgress returns how many replicas have yet to recover, and what one of them waits for.

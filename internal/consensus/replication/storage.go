@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 )
 
@@ -69,4 +70,11 @@ func (v Values) Scan(start, end string, visit func(name, value []byte) bool) {
 	v.store.Scan(v.makeKey(start), v.makeKey(end), func(key, value []byte) bool {
 		return visit(key[storagePrefixLength+1:], value)
 	})
+}
+
+// InspectValues returns the result of inspect for the checkpoint of an unloaded replica, or false if that is damaged.
+func (e *Engine) InspectValues(state *wire.ReplicaState, inspect func(Values) bool) (result bool) {
+	id := storageID(state.StorageId)
+	id.catchDamage(func() { result = inspect(Values{store: e.env.Disk, id: id}) })
+	return result
 }

@@ -116,9 +116,11 @@ type StatusQuery struct {
 	// Asks only for the audits of home shards.
 	Audit *AuditQuery `protobuf:"bytes,4,opt,name=audit,proto3" json:"audit,omitempty"`
 	// The receiver asks these nodes, which the sender has not reached, and not itself.
-	RelayedNodes  []*Node `protobuf:"bytes,5,rep,name=relayed_nodes,json=relayedNodes,proto3" json:"relayed_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayedNodes []*Node `protobuf:"bytes,5,rep,name=relayed_nodes,json=relayedNodes,proto3" json:"relayed_nodes,omitempty"`
+	// The node that collects the status reaches other sites, so a receiver that reaches none is on another side of a partition.
+	IsFromConnectedNode bool `protobuf:"varint,70,opt,name=is_from_connected_node,json=isFromConnectedNode,proto3" json:"is_from_connected_node,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StatusQuery) Reset() {
@@ -184,6 +186,13 @@ func (x *StatusQuery) GetRelayedNodes() []*Node {
 		return x.RelayedNodes
 	}
 	return nil
+}
+
+func (x *StatusQuery) GetIsFromConnectedNode() bool {
+	if x != nil {
+		return x.IsFromConnectedNode
+	}
+	return false
 }
 
 // AuditQuery asks replicas of home shards to classify their records by the nodes that those name.
@@ -646,6 +655,8 @@ type ClusterStatus struct {
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The values of each setting that is not the same on all nodes, by key, and the most common first.
 	SettingDifferences []*SettingValue `protobuf:"bytes,61,rep,name=setting_differences,json=settingDifferences,proto3" json:"setting_differences,omitempty"`
+	// Documents whose restore has not finished. They serve no client, but are not among the unavailable splits.
+	RestoringDocuments uint32 `protobuf:"varint,70,opt,name=restoring_documents,json=restoringDocuments,proto3" json:"restoring_documents,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -841,13 +852,21 @@ func (x *ClusterStatus) GetSettingDifferences() []*SettingValue {
 	return nil
 }
 
-// UnavailableSplit is a document or a home shard without a quorum.
+func (x *ClusterStatus) GetRestoringDocuments() uint32 {
+	if x != nil {
+		return x.RestoringDocuments
+	}
+	return 0
+}
+
+// UnavailableSplit is a document or a home shard that serves no client.
 type UnavailableSplit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of these two is set.
 	DocumentId *string `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3,oneof" json:"document_id,omitempty"`
 	HomeShard  *uint32 `protobuf:"varint,2,opt,name=home_shard,json=homeShard,proto3,oneof" json:"home_shard,omitempty"`
-	// no_quorum, unreachable (no replica answers) or lost (the nodes of all voters were removed).
+	// no_quorum, unreachable (no replica answers), lost (the nodes of all voters were removed),
+	// recovery_blocked (its restarted replicas wait for their home shard or for an upgrade) or restoring.
 	Condition string `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
 	// The nodes to bring back.
 	UnreachableNodes []string `protobuf:"bytes,4,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
@@ -1092,7 +1111,7 @@ type NodeStatus struct {
 	Sessions        uint32 `protobuf:"varint,16,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// Edits that reached the node as their owner.
 	EditsPerSecond float32 `protobuf:"fixed32,17,opt,name=edits_per_second,json=editsPerSecond,proto3" json:"edits_per_second,omitempty"`
-	// Documents that moved to the node.
+	// Documents that moved to the node in the last minute.
 	MovesPerMinute  float32 `protobuf:"fixed32,18,opt,name=moves_per_minute,json=movesPerMinute,proto3" json:"moves_per_minute,omitempty"`
 	ActiveMoves     uint32  `protobuf:"varint,19,opt,name=active_moves,json=activeMoves,proto3" json:"active_moves,omitempty"`
 	QueuedTransfers uint32  `protobuf:"varint,20,opt,name=queued_transfers,json=queuedTransfers,proto3" json:"queued_transfers,omitempty"`
@@ -1109,9 +1128,12 @@ type NodeStatus struct {
 	// The first document IDs of those replicas.
 	UnregisteredDocuments []string `protobuf:"bytes,51,rep,name=unregistered_documents,json=unregisteredDocuments,proto3" json:"unregistered_documents,omitempty"`
 	// The newest cluster version that the node's build supports, or 0 if it is unreachable.
-	MaxClusterVersion uint32 `protobuf:"varint,60,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	MaxClusterVersion  uint32 `protobuf:"varint,60,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	RestoringDocuments uint32 `protobuf:"varint,70,opt,name=restoring_documents,json=restoringDocuments,proto3" json:"restoring_documents,omitempty"`
+	// The node reaches no other site, although the one that collected the status does. Its splits are counted elsewhere.
+	CutOff        bool `protobuf:"varint,71,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1331,6 +1353,20 @@ func (x *NodeStatus) GetMaxClusterVersion() uint32 {
 		return x.MaxClusterVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetRestoringDocuments() uint32 {
+	if x != nil {
+		return x.RestoringDocuments
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 // OwnerChange is a document's move or failover to another site.
@@ -1835,14 +1871,15 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x06remove\x18\x03 \x01(\v2\x16.bivane.wire.v1.TargetR\x06remove\x12\x1f\n" +
 	"\vcheck_links\x18\x05 \x01(\bR\n" +
 	"checkLinksB\v\n" +
-	"\t_draining\"\xf1\x01\n" +
+	"\t_draining\"\xa6\x02\n" +
 	"\vStatusQuery\x12\x1d\n" +
 	"\n" +
 	"whole_site\x18\x01 \x01(\bR\twholeSite\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12,\n" +
 	"\x0fdocument_prefix\x18\x03 \x01(\tH\x00R\x0edocumentPrefix\x88\x01\x01\x120\n" +
 	"\x05audit\x18\x04 \x01(\v2\x1a.bivane.wire.v1.AuditQueryR\x05audit\x129\n" +
-	"\rrelayed_nodes\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\frelayedNodesB\x12\n" +
+	"\rrelayed_nodes\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\frelayedNodes\x123\n" +
+	"\x16is_from_connected_node\x18F \x01(\bR\x13isFromConnectedNodeB\x12\n" +
 	"\x10_document_prefix\"\x98\x02\n" +
 	"\n" +
 	"AuditQuery\x128\n" +
@@ -1879,7 +1916,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x19over_replicated_documents\x18\a \x01(\rR\x17overReplicatedDocuments\"0\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"\xbd\b\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\xee\b\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1906,7 +1943,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bproblems\x18\x1b \x03(\tR\bproblems\x12\x18\n" +
 	"\apartial\x18( \x01(\bR\apartial\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12M\n" +
-	"\x13setting_differences\x18= \x03(\v2\x1c.bivane.wire.v1.SettingValueR\x12settingDifferences\"\x90\x02\n" +
+	"\x13setting_differences\x18= \x03(\v2\x1c.bivane.wire.v1.SettingValueR\x12settingDifferences\x12/\n" +
+	"\x13restoring_documents\x18F \x01(\rR\x12restoringDocuments\"\x90\x02\n" +
 	"\x10UnavailableSplit\x12$\n" +
 	"\vdocument_id\x18\x01 \x01(\tH\x00R\n" +
 	"documentId\x88\x01\x01\x12\"\n" +
@@ -1934,7 +1972,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xfb\a\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xc5\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1965,7 +2003,9 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\arefusal\x18) \x01(\tR\arefusal\x123\n" +
 	"\x15unregistered_replicas\x182 \x01(\rR\x14unregisteredReplicas\x125\n" +
 	"\x16unregistered_documents\x183 \x03(\tR\x15unregisteredDocuments\x12.\n" +
-	"\x13max_cluster_version\x18< \x01(\rR\x11maxClusterVersion\"\x9b\x01\n" +
+	"\x13max_cluster_version\x18< \x01(\rR\x11maxClusterVersion\x12/\n" +
+	"\x13restoring_documents\x18F \x01(\rR\x12restoringDocuments\x12\x17\n" +
+	"\acut_off\x18G \x01(\bR\x06cutOff\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +

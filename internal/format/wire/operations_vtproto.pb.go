@@ -53,6 +53,7 @@ func (m *StatusQuery) CloneVT() *StatusQuery {
 	r.WholeSite = m.WholeSite
 	r.Fresh = m.Fresh
 	r.Audit = m.Audit.CloneVT()
+	r.IsFromConnectedNode = m.IsFromConnectedNode
 	if rhs := m.DocumentPrefix; rhs != nil {
 		tmpVal := *rhs
 		r.DocumentPrefix = &tmpVal
@@ -249,6 +250,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.UsableFailureDomains = m.UsableFailureDomains
 	r.Partial = m.Partial
 	r.ClusterVersion = m.ClusterVersion
+	r.RestoringDocuments = m.RestoringDocuments
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*SiteSummary, len(rhs))
 		for k, v := range rhs {
@@ -413,6 +415,8 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Refusal = m.Refusal
 	r.UnregisteredReplicas = m.UnregisteredReplicas
 	r.MaxClusterVersion = m.MaxClusterVersion
+	r.RestoringDocuments = m.RestoringDocuments
+	r.CutOff = m.CutOff
 	if rhs := m.UnregisteredDocuments; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -754,6 +758,18 @@ func (m *StatusQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFromConnectedNode {
+		i--
+		if m.IsFromConnectedNode {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.RelayedNodes) > 0 {
 		for iNdEx := len(m.RelayedNodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1220,6 +1236,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoringDocuments != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoringDocuments))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.SettingDifferences) > 0 {
 		for iNdEx := len(m.SettingDifferences) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SettingDifferences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1633,6 +1656,25 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CutOff {
+		i--
+		if m.CutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.RestoringDocuments != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoringDocuments))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.MaxClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
@@ -2370,6 +2412,9 @@ func (m *StatusQuery) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsFromConnectedNode {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2630,6 +2675,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RestoringDocuments != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoringDocuments))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2819,6 +2867,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.MaxClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
+	}
+	if m.RestoringDocuments != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoringDocuments))
+	}
+	if m.CutOff {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3385,6 +3439,26 @@ func (m *StatusQuery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFromConnectedNode", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFromConnectedNode = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4981,6 +5055,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoringDocuments", wireType)
+			}
+			m.RestoringDocuments = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoringDocuments |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6209,6 +6302,45 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoringDocuments", wireType)
+			}
+			m.RestoringDocuments = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoringDocuments |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CutOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

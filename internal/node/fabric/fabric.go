@@ -143,6 +143,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.repairer = repair.New(repair.Dependencies{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory,
 		Engine: f.engine, Recovery: f.recovery, Router: f.router, Migrator: f.migrator, Placer: f.placer, ReplicaCount: config.ReplicaCount,
+		IsRestoring: f.isRestoring,
 	})
 	f.maintenance = &maintenance.Executor{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership,

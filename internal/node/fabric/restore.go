@@ -36,3 +36,12 @@ func (w wiring) startRestoredHistory(replica *replication.Replica, split *docume
 		reply(replication.NewRedirect())
 	})
 }
+
+// isRestoring loads a replica only if its checkpoint lacks the last part, because every document of a cluster may come from a restore.
+func (f *Fabric) isRestoring(key string, state *wire.ReplicaState) bool {
+	if f.engine.Find(key) == nil && f.engine.InspectValues(state, func(values replication.Values) bool { return document.HasStoredLastPart(values) }) {
+		return false
+	}
+	replica := f.engine.Load(key)
+	return replica != nil && replica.StateMachine().(*document.Split).IsRestoring()
+}

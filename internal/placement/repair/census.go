@@ -12,8 +12,8 @@ import (
 // Census is the health of the groups that a node holds a replica of.
 type Census struct {
 	// A group is counted by its first healthy voter only, so these add up over the nodes.
-	Splits, UnderReplicatedSplits, UnavailableSplits int
-	// BlockedReplicas have restarted and wait for a voter that is down (I8).
+	Splits, UnderReplicatedSplits, UnavailableSplits, RestoringDocuments int
+	// BlockedReplicas have restarted and wait for a voter that is down, or for their home shard (I8).
 	BlockedReplicas int
 	// AtRiskGroups would be unavailable while or after this node restarts.
 	AtRiskGroups int
@@ -126,7 +126,8 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 			c.census.CoVoters[name] = CoVoter{Peer: r.Links.GetPeer(member.Node), IsServing: isServing(member, memberHealthy)}
 		}
 	}
-	if r.Recovery.IsBlocked(key, state) {
+	isBlocked := r.Recovery.IsBlocked(key, state)
+	if isBlocked {
 		c.census.BlockedReplicas++
 	}
 	if !r.Recovery.HasConnectedQuorum(configuration, func(member *wire.Member) bool {
@@ -147,9 +148,14 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	if !location.IsShardKey(key) {
 		c.census.Splits++
 	}
-	if worst <= memberDeficient &&
-		!location.HasQuorum(configuration, func(member *wire.Member) bool { return isServing(member, memberUnverified) }) {
+	switch hasFailedVoter := worst <= memberDeficient; {
+	case (hasFailedVoter || isBlocked) &&
+		!location.HasQuorum(configuration, func(member *wire.Member) bool { return isServing(member, memberUnverified) }):
 		c.census.UnavailableSplits++
-		r.listUnavailable(&c.census.Inventory, key, configuration)
+		r.listUnavailable(&c.census.Inventory, key, configuration, hasFailedVoter)
+	case configuration.CreatedByRestore && !configuration.Deleted && r.IsRestoring(key, state):
+		c.census.RestoringDocuments++
+		restoring := &wire.UnavailableSplit{DocumentId: new(location.DocumentID(key)), Condition: ConditionRestoring}
+		c.census.Unavailable = AppendUnavailable(c.census.Unavailable, restoring)
 	}
 }

@@ -17,12 +17,14 @@ const (
 
 // The values of UnavailableSplit.Condition.
 const (
-	ConditionLost        = "lost"
-	ConditionUnreachable = "unreachable"
-	ConditionNoQuorum    = "no_quorum"
+	ConditionLost            = "lost"
+	ConditionUnreachable     = "unreachable"
+	ConditionNoQuorum        = "no_quorum"
+	ConditionRecoveryBlocked = "recovery_blocked"
+	ConditionRestoring       = "restoring"
 )
 
-var conditionsFromWorst = []string{ConditionLost, ConditionUnreachable, ConditionNoQuorum}
+var conditionsFromWorst = []string{ConditionLost, ConditionUnreachable, ConditionNoQuorum, ConditionRecoveryBlocked, ConditionRestoring}
 
 // Inventory is the part of a census from which another node plans an audit of the home shards.
 type Inventory struct {
@@ -61,7 +63,7 @@ func (r *Repairer) addToInventory(inventory *Inventory, key string, state *wire.
 	})
 }
 
-func (r *Repairer) listUnavailable(inventory *Inventory, key string, configuration *wire.Configuration) {
+func (r *Repairer) listUnavailable(inventory *Inventory, key string, configuration *wire.Configuration, hasFailedVoter bool) {
 	split := NewUnavailableSplit(key, configuration, func(member *wire.Member) Presence {
 		switch {
 		case r.Membership.IsLost(member.Node):
@@ -74,6 +76,9 @@ func (r *Repairer) listUnavailable(inventory *Inventory, key string, configurati
 			return ReplicaPresent
 		}
 	})
+	if !hasFailedVoter {
+		split.Condition = ConditionRecoveryBlocked
+	}
 	inventory.Unavailable = AppendUnavailable(inventory.Unavailable, split)
 	if location.IsShardKey(key) {
 		inventory.UnavailableShardCount++

@@ -57,6 +57,8 @@ type Dependencies struct {
 	Migrator   *migration.Migrator
 	Placer     *placement.Placer
 	Directory  *directory.Directory
+	// IsRestoring reports whether the replica with state, which may be unloaded, lacks a part of its restore.
+	IsRestoring func(key string, state *wire.ReplicaState) bool
 	// ReplicaCount is this node's setting for the number of voters of a document.
 	ReplicaCount int
 }
