@@ -238,6 +238,7 @@ func (n *node) buildFabricConfig() fabric.Config {
 		ReplicaCount:           n.config.Replicas,
 		TransferBytesPerSecond: n.config.GetTransferBytesPerSecond(),
 		MaxReplicas:            n.config.MaxReplicas,
+		UpgradeNodes:           n.config.UpgradeNodes,
 	}
 }
 

@@ -68,6 +68,11 @@ func lockDirectory(fs vfs.FS, directory string) (*pebble.Lock, error) {
 	return lock, err
 }
 
+// ReadFormatVersion returns the disk format of the store in directory.
+func ReadFormatVersion(fs vfs.FS, directory string) (int, error) {
+	return readFormatVersion(fs, fs.PathJoin(directory, formatFileName))
+}
+
 // checkFormatVersion refuses a store of an unsupported format.
 func checkFormatVersion(fs vfs.FS, path string) (isCurrent bool, err error) {
 	version, err := readFormatVersion(fs, path)

@@ -10,7 +10,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/harness/emulation"
+	"github.com/bivane/fabric/internal/storage"
 )
 
 const (
@@ -94,6 +96,13 @@ func (n *Node) writeConfig() error {
 		"client_listen": n.formatAddress(listenHost, clientPortOffset), "client_advertise": n.ClientURL,
 		"admin_listen": n.formatAddress(listenHost, adminPortOffset), "admin_advertise": n.AdminURL,
 		"log_format": "text", "emulation_file": c.getEmulationFile(n.Site),
+	}
+	if version, _ := storage.ReadFormatVersion(storage.DiskFS, n.DataDirectory); version > 0 && version < disk.InitialFormatVersion {
+		var names []string
+		for _, node := range c.Nodes() {
+			names = append(names, node.Name)
+		}
+		values["upgrade_nodes"] = names
 	}
 	if c.config.Placement != "" {
 		values["placement"] = c.config.Placement

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,8 +38,16 @@ func (s *script) copyFormat2Disks(sites string) (rollBack func()) {
 	}
 }
 
+// listUpgradeNodes gives the names of all nodes to each node that starts from now on.
+func (s *script) listUpgradeNodes() {
+	for _, node := range s.Nodes() {
+		s.config.fabric.UpgradeNodes = append(s.config.fabric.UpgradeNodes, node.Self.Name)
+	}
+}
+
 // upgradeCluster stops every node, and starts all but those at stoppedSites on disks of format 2.
 func (s *script) upgradeCluster(stoppedSites string) {
+	s.listUpgradeNodes()
 	for _, node := range s.Nodes() {
 		node.Disk.RollBack(copyAsFormat2(node))
 	}
@@ -162,9 +171,61 @@ func TestUpgradeWaitsForStoppedNode(t *testing.T) {
 
 func TestNewClusterHasNoUpgradeEntries(t *testing.T) {
 	s := newScript(t)
+	s.listUpgradeNodes()
 	s.restartNodes(s.Nodes()...)
 	s.writeAt("A")
 	for _, node := range s.Nodes() {
 		require.Empty(t, getFabric(node).Membership().ListEntries("upgrade/"))
 	}
+}
+
+// removeStoredSites returns image as it would be if sites had joined after the last save of the routing table.
+func removeStoredSites(image world.Image, sites string) world.Image {
+	return image.EditCopy(func(store *memory.Store) {
+		key := disk.TableNode.Key("overlay")
+		value, _ := store.Get(key)
+		state := disk.Decode[wire.OverlayState](value)
+		state.Sites = slices.DeleteFunc(state.Sites, func(site *wire.SiteReport) bool { return strings.Contains(sites, site.Name) })
+		store.Set(key, disk.Encode(state))
+	})
+}
+
+func TestUpgradeWaitsForVotersThatNoStartedNodeKnows(t *testing.T) {
+	s := newScript(t)
+	images := map[*world.Node]world.Image{}
+	for _, node := range s.getNodes("ABC") {
+		images[node] = copyAsFormat2(node)
+	}
+	s.moveUnregistered()
+	for _, node := range s.Nodes() {
+		if isAtSite(node, "ABC") {
+			s.rollBackDisk(node, removeStoredSites(images[node], "DEF"))
+		} else {
+			node.Disk.RollBack(removeStoredSites(copyAsFormat2(node), "DEF"))
+		}
+	}
+	s.rules = nil
+	s.listUpgradeNodes()
+	for _, node := range s.listNodes(func(node *world.Node) bool { return !isAtSite(node, "DEF") }) {
+		node.Start()
+	}
+	s.requireFormerVotersRefuse("A")
+	require.Contains(t, getFabric(s.getNode("A")).Recovery().DescribeProgress().Message, "which only upgrade_nodes names")
+	s.healAndVerify()
+}
+
+func TestUpgradeWaitsUntilOneNodeHasTheListOfNodes(t *testing.T) {
+	s := newScript(t)
+	s.runFor(6 * time.Second)
+	for _, node := range s.Nodes() {
+		node.Disk.RollBack(copyAsFormat2(node))
+	}
+	for _, node := range s.Nodes() {
+		node.Start()
+	}
+	s.requireBlockedRecovery("A")
+	require.Contains(t, getFabric(s.getNode("A")).Recovery().DescribeProgress().Message, "names of all nodes in upgrade_nodes")
+	s.listUpgradeNodes()
+	s.restartNodes(s.getNode("Z"))
+	s.writeAt("A")
 }

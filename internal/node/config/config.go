@@ -28,6 +28,7 @@ const (
 // describes each field.
 type Config struct {
 	DataDirectory string
+	UpgradeNodes  []string
 	FailureDomain string
 	Seeds         []string
 
@@ -64,6 +65,7 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 	keys.StringVar(&c.DataDirectory, "data-dir", "", "directory of the node's stored data (required)")
 	keys.StringVar(&c.FailureDomain, "failure-domain", "", "name shared by the sites that can fail together (default: the site's name)")
 	keys.StringSliceVar(&c.Seeds, "seeds", nil, "peer addresses of a few nodes to join through, as HOST:PORT")
+	keys.StringSliceVar(&c.UpgradeNodes, "upgrade-nodes", nil, "names of all nodes, for the upgrade from release 0.1.0")
 	keys.StringVar(&c.CAFile, "ca-file", "", "certificate of the cluster's authority (required)")
 	keys.StringVar(&c.CertFile, "cert-file", "", "node certificate, which names the node and its site (required)")
 	keys.StringVar(&c.KeyFile, "key-file", "", "private key of the node certificate (required)")

@@ -47,6 +47,8 @@ type Config struct {
 	TransferBytesPerSecond int
 	// MaxReplicas is the number of stored replicas at which the node is full.
 	MaxReplicas int
+	// UpgradeNodes names every node of a cluster that comes from disk format 2.
+	UpgradeNodes []string
 	// InitialShards restricts the home shards that Initialize creates. It is for simulations.
 	InitialShards []int
 	// StartsUnfinalized makes Initialize create a cluster that is in the middle of an upgrade. It is for simulations.
@@ -138,6 +140,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.names = &naming.Generator{Env: env, Overlay: f.overlay, Engine: f.engine, PrepareRoute: f.sessions.PrepareRoute}
 	f.upgrade = &upgrade.Barrier{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory, Recovery: f.recovery,
+		NodeNames: config.UpgradeNodes,
 	}
 	f.upgrade.Start()
 	f.repairer = repair.New(repair.Dependencies{
