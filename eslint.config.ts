@@ -10,4 +10,17 @@ export default defineConfig(
     extends: [typescriptEslint.configs.recommendedTypeChecked],
     languageOptions: { parserOptions: { projectService: true } },
   },
+  {
+    files: ["sdk/typescript/src/**/*.ts"],
+    ignores: ["sdk/typescript/src/yjs/internals.ts"],
+    rules: {
+      "no-restricted-syntax": [
+        "error",
+        {
+          selector: "MemberExpression[property.name=/^_/], ObjectPattern > Property[key.name=/^_/]",
+          message: "Only yjs/internals.ts uses private fields of Yjs.",
+        },
+      ],
+    },
+  },
 );

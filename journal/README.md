@@ -94,6 +94,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 
 ### Yjs
 
+- [surrogate-guard.md](decisions/surrogate-guard.md): preventing the split of an emoji instead of repairing it.
 - [yjs-compaction.md](decisions/yjs-compaction.md): compacting Yjs documents in the gateway.
 - [large-yjs-changes.md](decisions/large-yjs-changes.md): changes above the edit limit, and documents at the size limit.
 - [y-websocket-clients.md](decisions/y-websocket-clients.md): serving `y-websocket` clients that cannot be changed.

@@ -35,3 +35,7 @@ An application avoids the bug with one transaction for each difference, or with 
 
 In `sdk/typescript/test/yjs-undo.test.ts`, "an undo restores the pairs that one transaction has divided and then deleted".
 "one transaction inserts a pair and replaces its low half" is expected to fail.
+
+## Outcome
+
+Fixed by [the surrogate guard](../decisions/surrogate-guard.md), which prevents the split. The test passes.

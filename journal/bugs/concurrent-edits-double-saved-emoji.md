@@ -25,3 +25,7 @@ That fixed these cases, but a second model tester found two worse bugs in it, an
 ## Test
 
 "concurrent changes of …" in `sdk/typescript/test/yjs-undo.test.ts` has four cases, which are expected to fail.
+
+## Outcome
+
+Fixed by [the surrogate guard](../decisions/surrogate-guard.md), which prevents the split. The test passes.

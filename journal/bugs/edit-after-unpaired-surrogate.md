@@ -60,3 +60,7 @@ In `sdk/typescript/test/yjs-undo.test.ts`, "an unpaired high surrogate is insert
 In `yjs-saved.test.ts`, "the deletion of an unpaired high surrogate causes no ID conflict".
 "an observer deletes the unpaired high surrogate that its transaction has inserted" covers observers.
 "an unpaired high surrogate is deleted before its transaction ends" is expected to fail.
+
+## Outcome
+
+Fixed by [the surrogate guard](../decisions/surrogate-guard.md), which prevents the split. The test passes.

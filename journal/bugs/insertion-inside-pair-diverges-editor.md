@@ -20,3 +20,7 @@ was still lost. Each U+FFFD also got a new ID, and two concurrent insertions wit
 ## Test
 
 "an editor shows the stored text after a newline within a pair is deleted" in `sdk/typescript/test/yjs-undo.test.ts` is expected to fail.
+
+## Outcome
+
+Fixed by [the surrogate guard](../decisions/surrogate-guard.md), which prevents the split. The test passes.

@@ -53,3 +53,7 @@ then failed, so it was dropped. Within another transaction, Yjs emits no event b
 ## Test
 
 `sdk/typescript/test/yjs-undo.test.ts`. Both cases of "a nested undo restores emoji" are expected to fail.
+
+## Outcome
+
+Fixed by [the surrogate guard](../decisions/surrogate-guard.md), which prevents the split. The test passes.

@@ -1,4 +1,5 @@
 /** Undo and redo restore exactly the earlier text, although an editor's changes divide surrogate pairs. */
+import { createRequire } from "node:module";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import * as prng from "lib0/prng";
@@ -42,7 +43,6 @@ function openEditor(savedText: string, { gc = true, captureTimeout = Infinity } 
     undoManager.stopCapturing();
   };
   const expectText = async (expected: string, message?: string) => {
-    // The provider replaces unpaired surrogates in a microtask.
     await Promise.resolve();
     const copy = new Y.Doc();
     Y.applyUpdate(copy, Y.encodeStateAsUpdate(doc));
@@ -78,8 +78,7 @@ test("an undo restores a pair between whose deleted halves another author has ty
   await expectText("x😁👍");
 });
 
-// journal/bugs/concurrent-edits-double-saved-emoji.md
-test.fails.each([
+test.each([
   ["👍", "😁👍", "😁👍", "😁😁👍"],
   ["👍", "😁👍", "", "😁"],
   ["😁👍", "👍", "👍", "👍"],
@@ -149,22 +148,19 @@ test("an observer deletes the unpaired high surrogate that its transaction has i
   await expectText("ab");
 });
 
-// journal/bugs/edit-after-unpaired-surrogate.md
-test.fails("an unpaired high surrogate is deleted before its transaction ends", async () => {
+test("an unpaired high surrogate is deleted before its transaction ends", async () => {
   const { doc, setText, expectText } = openEditor("");
   doc.transact(() => ["a\ud83db", "ab"].forEach((text) => setText(text)), "editor");
   await expectText("ab");
 });
 
-// journal/bugs/batched-differences-corrupt-emoji.md
-test.fails("one transaction inserts a pair and replaces its low half", async () => {
+test("one transaction inserts a pair and replaces its low half", async () => {
   const { doc, setText, expectText } = openEditor("ok ");
   doc.transact(() => ["ok 😁", "ok 😀"].forEach((text) => setText(text)), "editor");
   await expectText("ok 😀");
 });
 
-// journal/bugs/undo-corrupts-saved-emoji.md
-test.fails.each(["transaction", "observer"])("a nested undo restores emoji: %s", async (caller) => {
+test.each(["transaction", "observer"])("a nested undo restores emoji: %s", async (caller) => {
   const { doc, undoManager, setText, expectText } = openEditor("👍 ok");
   setText("😁😁👍 ok");
   setText("😀😁😁👍 ok");
@@ -176,8 +172,7 @@ test.fails.each(["transaction", "observer"])("a nested undo restores emoji: %s",
   await expectText("👍 ok");
 });
 
-// journal/bugs/insertion-inside-pair-diverges-editor.md
-test.fails("an editor shows the stored text after a newline within a pair is deleted", async () => {
+test("an editor shows the stored text after a newline within a pair is deleted", async () => {
   const { doc, expectText } = openEditor("😁 ok");
   const text = doc.getArray<Y.Text>().get(0);
   let editorText = "\ud83d\n\ude01 ok";
@@ -206,7 +201,6 @@ test.each([
   for (let seed = 0; seed < 100; seed++) {
     const random = prng.create(seed);
     const { undoManager, setText, deleteParagraph, expectText } = openEditor("👍😀 ok", options);
-    // Until a pair is divided, the provider leaves Y.UndoManager alone, and that has errors of its own.
     const versions = ["👍😀 ok", "😁👍😀 ok"];
     let index = 1;
     setText(versions[index]!);
@@ -259,4 +253,72 @@ test("edits before emoji retain no copies of a large item", () => {
   const initialBytes = measureHeap();
   for (let index = 0; index < 200; index++) text.insert(index * (line.length + 1), "-");
   expect(measureHeap() - initialBytes).toBeLessThan(20e6);
+});
+
+test("the provider refuses a Y.Doc of another copy of Yjs", () => {
+  const doc = new (createRequire(import.meta.url)("yjs") as typeof Y).Doc();
+  expect(() => new YjsProvider(createClient({ sites: [] }), "id", doc)).toThrow(/await import/);
+});
+
+/** The editor's model is an array of code units, and any operation may divide a pair. */
+test("seeded operations on code units leave the editor's text, with U+FFFD for each unpaired half", async () => {
+  const drawCodeUnits = (random: prng.PRNG) =>
+    Array.from({ length: prng.int32(random, 1, 3) }, () => prng.oneOf(random, CHARACTERS))
+      .join("")
+      .slice(prng.int32(random, 0, 1), prng.oneOf(random, [undefined, undefined, -1]));
+  for (let seed = 0; seed < 300; seed++) {
+    const random = prng.create(seed);
+    const { doc, expectText } = openEditor("👍😀 ok");
+    const text = doc.getArray<Y.Text>().get(0);
+    let model = text.toJSON();
+    const changeText = () => {
+      const index = prng.int32(random, 0, model.length);
+      const length = prng.int32(random, 0, Math.min(3, model.length - index));
+      const [value, attributes] = [drawCodeUnits(random), { bold: prng.bool(random) || null }];
+      const kind = prng.oneOf(random, seed % 2 ? ["calls", "delta", "format"] : ["calls"]);
+      if (kind === "format") return text.format(index, length, attributes);
+      if (kind === "delta") {
+        text.applyDelta([{ retain: index, attributes }, { insert: value }, { delete: length }]);
+      } else {
+        text.delete(index, length);
+        text.insert(index, value);
+      }
+      model = model.slice(0, index) + value + model.slice(index + length);
+    };
+    for (let step = 0; step < 20; step++) {
+      doc.transact(() => Array.from({ length: prng.int32(random, 1, 3) }, changeText), "editor");
+      await expectText(model.replace(/\p{Surrogate}/gu, "\ufffd"), `seed ${seed}, step ${step}`);
+    }
+  }
+});
+
+test("two users who insert emoji at once double and corrupt none", async () => {
+  for (let seed = 0; seed < 300; seed++) {
+    const random = prng.create(seed);
+    const saved = Array.from({ length: 4 }, () => prng.oneOf(random, CHARACTERS));
+    const editors = [openEditor(saved.join("")), openEditor(saved.join(""))];
+    let insertedCount = 0;
+    for (const { setText } of editors) {
+      const inserted = prng.oneOf(random, CHARACTERS);
+      setText(saved.toSpliced(prng.int32(random, 0, saved.length), 0, inserted).join(""));
+      insertedCount++;
+    }
+    Y.applyUpdate(editors[0]!.doc, Y.encodeStateAsUpdate(editors[1]!.doc), "peer");
+    const merged = [...editors[0]!.doc.getArray<Y.Text>().get(0).toJSON()];
+    expect(merged, `seed ${seed}`).toHaveLength(saved.length + insertedCount);
+    expect(CHARACTERS).toEqual(expect.arrayContaining(merged));
+    await editors[0]!.expectText(merged.join(""));
+  }
+});
+
+test("a character keeps its format when an editor replaces its low half", () => {
+  const { doc, setText } = openEditor("a😀b");
+  const text = doc.getArray<Y.Text>().get(0);
+  text.format(1, 1, { bold: true });
+  setText("a😁b");
+  expect(text.toDelta()).toEqual([
+    { insert: "a" },
+    { insert: "😁", attributes: { bold: true } },
+    { insert: "b" },
+  ]);
 });

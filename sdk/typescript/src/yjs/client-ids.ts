@@ -1,5 +1,6 @@
 import * as random from "lib0/random";
 import type * as Y from "yjs";
+import { getHoldingItem, hasOpenTransaction } from "./internals.ts";
 
 const guardedDocs = new WeakSet<Y.Doc>();
 /** By root document, the client ID and the GUID of each subdocument instance that has written. */
@@ -18,7 +19,7 @@ export function guardClientIds(doc: Y.Doc): void {
 }
 
 function findRoot(doc: Y.Doc): Y.Doc {
-  const parent = (doc._item?.parent as Y.AbstractType<unknown> | undefined)?.doc;
+  const parent = (getHoldingItem(doc)?.parent as Y.AbstractType<unknown> | undefined)?.doc;
   return parent ? findRoot(parent) : doc;
 }
 
@@ -31,7 +32,7 @@ function guardDocument(doc: Y.Doc): void {
   let claimedId: number | undefined;
   const getKey = () => `${doc.clientID}/${doc.guid}`;
   const claimClientId = () => {
-    if (!doc._item || doc.clientID === claimedId) return;
+    if (!getHoldingItem(doc) || doc.clientID === claimedId) return;
     const root = findRoot(doc);
     const usedKeys = usedKeysByRoot.get(root) ?? new Set();
     usedKeysByRoot.set(root, usedKeys);
@@ -50,7 +51,7 @@ function guardDocument(doc: Y.Doc): void {
 
 /** The destroyed `doc` does not report the subdocuments that its running transactions add, so they get an unused ID. */
 function guardRunningTransactions(doc: Y.Doc): void {
-  if (doc._transactionCleanups.length === 0) return;
+  if (!hasOpenTransaction(doc)) return;
   const [originalId, temporaryId] = [doc.clientID, random.uint32()];
   doc.clientID = temporaryId;
   queueMicrotask(() => {

@@ -4,6 +4,7 @@ import * as Y from "yjs";
 import { BivaneError } from "../errors.ts";
 import { haveSameContent, reencodeName } from "./content-equality.ts";
 import { IdSet } from "./id-set.ts";
+import { getHoldingItem } from "./internals.ts";
 import { iterateStructs, type Update } from "./updates.ts";
 
 const knownValuesByDoc = new WeakMap<Y.Doc, Map<string, IdSet>>();
@@ -94,7 +95,7 @@ function haveSameParent(local: Y.Item, remote: Y.Item): boolean {
   if (reencodeName(local.parentSub) !== remote.parentSub) return false;
   const type = local.parent as Y.AbstractType<unknown>;
   const parent = remote.parent as Y.ID | string;
-  if (typeof parent !== "string") return Y.compareIDs(type._item?.id ?? null, parent);
+  if (typeof parent !== "string") return Y.compareIDs(getHoldingItem(type)?.id ?? null, parent);
   if (type.doc!.share.get(parent) === type) return true;
-  return !type._item && reencodeName(Y.findRootTypeKey(type)) === parent;
+  return !getHoldingItem(type) && reencodeName(Y.findRootTypeKey(type)) === parent;
 }

@@ -13,8 +13,10 @@ import { ChangeTracker } from "./change-tracker.ts";
 import { CompactionTrigger } from "./compaction.ts";
 import { ConflictDetector } from "./conflicts.ts";
 import { Changes, IdSet } from "./id-set.ts";
+import { getHoldingItem, hasOpenTransaction } from "./internals.ts";
+import { prepareUndo } from "./redone-links.ts";
 import { RestoredUpdates } from "./restored-updates.ts";
-import { SurrogateRepair } from "./surrogates.ts";
+import { guardSurrogates } from "./surrogate-guard.ts";
 import { correctOrigins } from "./undo-origins.ts";
 import { UpdateSender } from "./update-sender.ts";
 import {
@@ -46,7 +48,6 @@ export class DocumentSync {
   private readonly tracker: ChangeTracker;
   private readonly sender: UpdateSender;
   private readonly compaction: CompactionTrigger;
-  private readonly surrogateRepair: SurrogateRepair;
   private readonly detector: ConflictDetector;
   private readonly restored: RestoredUpdates;
   /** The updates of pages, until the session is synced. An editor would act on an earlier state. */
@@ -82,7 +83,7 @@ export class DocumentSync {
     this.tracker = new ChangeTracker(doc, session.persistence);
     this.detector = new ConflictDetector(doc, documentId);
     this.restored = new RestoredUpdates(doc, this.tracker, this.detector, reportWarning);
-    this.surrogateRepair = new SurrogateRepair(doc, reportWarning);
+    guardSurrogates(doc, reportWarning);
     this.compaction = new CompactionTrigger(
       () => client.compactYjsDocument(documentId),
       reportWarning,
@@ -110,7 +111,7 @@ export class DocumentSync {
     session.on("ack", ({ seq }) => this.compaction.recordAck(seq));
     session.on("state", () => this.processChanges());
     session.on("warning", reportWarning);
-    doc.on("beforeTransaction", this.surrogateRepair.prepareTransaction);
+    doc.on("beforeTransaction", this.prepareTransaction);
     // An observer of the Y.Doc must already see its transaction as unsaved.
     doc.on("beforeObserverCalls", this.recordTransaction);
     doc.on("afterTransactionCleanup", this.finishTransaction);
@@ -119,12 +120,11 @@ export class DocumentSync {
     doc.on("destroy", this.handleDocDestroy);
     const changes = getDocumentChanges(doc);
     this.tracker.recordChanges(changes);
-    this.surrogateRepair.recordInsertions(changes.insertions);
     // Other content is from a cache. A subdocument takes its parent's client ID when it is added.
     const ownIds = new IdSet();
     ownIds.addRange(doc.clientID, 0, Y.getState(doc.store, doc.clientID));
     this.detector.recordKnownValues(changes.insertions.subtract(ownIds));
-    if (hasLocalChanges || !ownIds.isEmpty || doc._item !== null) this.queueChanges();
+    if (hasLocalChanges || !ownIds.isEmpty || getHoldingItem(doc) !== null) this.queueChanges();
   }
 
   get state(): SessionState {
@@ -184,7 +184,7 @@ export class DocumentSync {
   }
 
   destroy(): void {
-    this.doc.off("beforeTransaction", this.surrogateRepair.prepareTransaction);
+    this.doc.off("beforeTransaction", this.prepareTransaction);
     this.doc.off("beforeObserverCalls", this.recordTransaction);
     this.doc.off("afterTransactionCleanup", this.finishTransaction);
     this.doc.off("afterAllTransactions", this.queueTransactions);
@@ -203,11 +203,7 @@ export class DocumentSync {
 
   /** A destroyed Y.Doc has no listeners, and so does not report the end of its running transactions. */
   private readonly handleDocDestroy = (): void => {
-    if (
-      this.doc._transactionCleanups.length === 0 ||
-      hasErrorCode(this.session.state.error, "closed")
-    )
-      return;
+    if (!hasOpenTransaction(this.doc) || hasErrorCode(this.session.state.error, "closed")) return;
     this.recordAllChanges();
     queueMicrotask(() => this.queueFinalChanges());
   };
@@ -218,14 +214,15 @@ export class DocumentSync {
     this.queueTransactions();
   }
 
+  private readonly prepareTransaction = (transaction: Y.Transaction): void =>
+    prepareUndo(transaction);
+
   private readonly recordTransaction = (transaction: Y.Transaction): void => {
     this.scheduleCleanupCheck();
-    this.surrogateRepair.restoreSuccessors(transaction);
     const changes = getTransactionChanges(transaction);
     if (changes.isEmpty) return;
     if (transaction.origin instanceof Y.UndoManager) correctOrigins(this.doc, changes.insertions);
-    const unpairedIds = this.surrogateRepair.recordInsertions(changes.insertions);
-    transaction.meta.set(this, { changes, unpairedIds });
+    transaction.meta.set(this, changes);
     this.tracker.recordChanges(changes);
     // An update without an origin is an import. Those of a cache can wait there until the sync.
     if (transaction.local || transaction.origin === null) this.newChanges ??= new Changes();
@@ -235,25 +232,17 @@ export class DocumentSync {
 
   /** After an exception in a listener of "update", Yjs reports no transaction of that Y.Doc again. */
   private readonly scheduleCleanupCheck = coalesceCalls(() => {
-    if (this.doc._transactionCleanups.length === 0) return;
+    if (!hasOpenTransaction(this.doc)) return;
     this.endSession("a listener of the Y.Doc has thrown, and Yjs no longer reports its changes");
   });
 
   private readonly finishTransaction = (transaction: Y.Transaction): void => {
     const { meta, local } = transaction;
     const origin: unknown = transaction.origin;
-    this.surrogateRepair.restoreMergedPairs(transaction);
-    const record = meta.get(this) as { changes: Changes; unpairedIds: Y.ID[] } | undefined;
-    if (!record) return;
-    const { changes, unpairedIds } = record;
-    // An observer may have split these insertions, and Yjs encodes them before it reports that transaction.
-    if (unpairedIds.length > 0)
-      this.doc._transactionCleanups.forEach((other) =>
-        this.surrogateRepair.restoreSuccessors(other),
-      );
+    const changes = meta.get(this) as Changes | undefined;
+    if (!changes) return;
     const isKnown = local ? this.hasSynced : origin !== this.context.origin;
     if (isKnown) this.detector.recordKnownValues(changes.insertions);
-    if (local) this.surrogateRepair.repairChanges(changes, unpairedIds, origin);
     if (!changes.deletions.isEmpty) this.sender.handleDeletion();
   };
 
@@ -300,7 +289,7 @@ export class DocumentSync {
   /** Acts on any change of the Y.Doc, the stored document or the session. */
   private processChanges(): void {
     // The end of the running transactions calls this again.
-    if (this.doc._transactionCleanups.length > 0) return;
+    if (hasOpenTransaction(this.doc)) return;
     this.applyUpdates();
     this.sendChanges();
   }

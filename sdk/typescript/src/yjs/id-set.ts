@@ -77,7 +77,7 @@ export class Changes {
 }
 
 /** Returns the number of elements of the sorted `values` that are below `limit`. */
-export function countBelow(values: number[], limit: number): number {
+function countBelow(values: number[], limit: number): number {
   let [low, high] = [0, values.length];
   while (low < high) {
     const middle = (low + high) >>> 1;

@@ -1,5 +1,5 @@
 import { Awareness } from "y-protocols/awareness";
-import type * as Y from "yjs";
+import * as Y from "yjs";
 import type { Client } from "../client.ts";
 import { BivaneError } from "../errors.ts";
 import type { SessionEvents } from "../session-types.ts";
@@ -10,6 +10,7 @@ import { AwarenessBinding } from "./awareness.ts";
 import { guardClientIds } from "./client-ids.ts";
 import { DocumentSync } from "./document-sync.ts";
 import { Subdocuments } from "./subdocuments.ts";
+import { guardSurrogates } from "./surrogate-guard.ts";
 import { listChangingTransactions } from "./updates.ts";
 
 /** The options of a YjsProvider. */
@@ -61,7 +62,9 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
   ) {
     super();
     validateDocumentId(documentId);
+    validateDoc(doc);
     guardClientIds(doc);
+    guardSurrogates(doc, (error) => this.emit("warning", error));
     this.hasUntrackedChanges = doc.store.clients.size > 0;
     this.awareness = options.awareness ?? new Awareness(doc);
     doc.on("destroy", this.destroy);
@@ -161,4 +164,13 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     this.emit("status", { status });
     if ([status, previousStatus].includes("connected")) this.emit("sync", status === "connected");
   }
+}
+
+/** Yjs recognises its types by their classes, so another copy would load saved content as empty. */
+function validateDoc(doc: unknown): void {
+  if (doc instanceof Y.Doc) return;
+  const message =
+    "doc is not a Y.Doc of the copy of yjs 13 that this library imports. Install one version of yjs, and load it as an ES module: " +
+    'a CommonJS application gets another copy from require("yjs"), and must use await import("yjs")';
+  throw new BivaneError("invalid_yjs_document", message);
 }

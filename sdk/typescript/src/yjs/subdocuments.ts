@@ -1,6 +1,7 @@
 import type * as Y from "yjs";
 import { hasErrorCode } from "../errors.ts";
 import type { SessionState } from "../state.ts";
+import { getHoldingItem, hasOpenTransaction, listOpenTransactions } from "./internals.ts";
 import { Subdocument, type SubdocumentContext } from "./subdocument.ts";
 
 /** Synchronises the subdocuments of a Y.Doc, at any depth, once they are loaded or changed. */
@@ -11,7 +12,7 @@ export class Subdocuments {
   /** The children that were unloaded or removed with unsaved changes. */
   private readonly unloadedChildren = new Set<Subdocument>();
   /** The transactions that were running when their subdocument was unloaded. Yjs still appends to each array. */
-  private readonly unreportedTransactions = new Set<Y.Transaction[]>();
+  private readonly unreportedTransactions = new Set<readonly Y.Transaction[]>();
   /** Set from a `disconnect` that has left some children open, until `reconnect`. */
   private retainedChildren?: Subdocument[];
 
@@ -93,9 +94,9 @@ export class Subdocuments {
     const docs = new Set([...added, ...loaded]);
     for (const doc of docs) {
       // Yjs never destroys a subdocument that one transaction adds and removes.
-      if (doc._item?.deleted && doc.store.clients.size > 0) this.addUnloadedChild(doc);
+      if (getHoldingItem(doc)?.deleted && doc.store.clients.size > 0) this.addUnloadedChild(doc);
     }
-    for (const doc of docs) if (!doc._item?.deleted) this.addChild(doc, loaded.has(doc));
+    for (const doc of docs) if (!getHoldingItem(doc)?.deleted) this.addChild(doc, loaded.has(doc));
     this.handleChange();
   };
 
@@ -139,9 +140,9 @@ export class Subdocuments {
 
   private handleUnload(child: Subdocument): void {
     this.passToLoadedInstances(child);
-    if (child.doc._transactionCleanups.length === 0) return;
+    if (!hasOpenTransaction(child.doc)) return;
     // The running transactions may still change it, and emit no "subdocs" for what they add.
-    this.unreportedTransactions.add(child.doc._transactionCleanups);
+    this.unreportedTransactions.add(listOpenTransactions(child.doc));
     queueMicrotask(() => {
       if (this.children.get(child.doc) === child) this.passToLoadedInstances(child);
       this.flushUnreportedChildren();
@@ -155,7 +156,7 @@ export class Subdocuments {
       .flatMap(({ subdocsAdded, subdocsLoaded }) => [...subdocsAdded, ...subdocsLoaded])
       .filter((doc) => {
         const child = this.children.get(doc);
-        const isAddedAgain = child?.isUnloaded && doc._item !== null;
+        const isAddedAgain = child?.isUnloaded && getHoldingItem(doc) !== null;
         return doc.store.clients.size > 0 && (!child || isAddedAgain);
       });
   }
@@ -202,7 +203,7 @@ export class Subdocuments {
     // The last changes of a subdocument that was unloaded or removed are still sent.
     if (child.isUnloaded && this.isFinished(child)) return this.removeChild(child);
     const { isSynced, isSaved } = child.state;
-    const isIdle = isSynced && isSaved && child.doc._transactionCleanups.length === 0;
+    const isIdle = isSynced && isSaved && !hasOpenTransaction(child.doc);
     if (isIdle) this.busyChildren.delete(child);
     else this.busyChildren.add(child);
     if (child.isUnloaded) this.unloadedChildren.add(child);
@@ -223,5 +224,5 @@ export class Subdocuments {
 
 /** Yjs reports the subdocuments that a transaction has loaded only after its observers have run. */
 function isLoadingSubdocuments(doc: Y.Doc): boolean {
-  return doc._transactionCleanups.some(({ subdocsLoaded }) => subdocsLoaded.size > 0);
+  return listOpenTransactions(doc).some(({ subdocsLoaded }) => subdocsLoaded.size > 0);
 }

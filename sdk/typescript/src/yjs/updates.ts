@@ -5,6 +5,7 @@ import { digest } from "lib0/hash/sha256";
 import { setIfUndefined } from "lib0/map";
 import * as Y from "yjs";
 import { Changes, IdSet } from "./id-set.ts";
+import { getHoldingItem, listOpenTransactions } from "./internals.ts";
 
 type Struct = Y.Item | Y.GC;
 /** The set of IDs of Yjs, which also uses it for insertions. */
@@ -79,7 +80,7 @@ export function getTransactionChanges(transaction: Y.Transaction): Changes {
 
 /** Returns the running transactions of `doc` that have changed it. */
 export function listChangingTransactions(doc: Y.Doc): Y.Transaction[] {
-  return doc._transactionCleanups.filter(
+  return listOpenTransactions(doc).filter(
     ({ changed, deleteSet }) => changed.size > 0 || deleteSet.clients.size > 0,
   );
 }
@@ -94,7 +95,7 @@ export function omitImpliedDeletions(doc: Y.Doc, changes: Changes): Changes {
     const isImplied =
       !(struct instanceof Y.Item) ||
       (struct.parentSub !== null && struct.right !== null) ||
-      (struct.parent as Y.AbstractType<unknown>)._item?.deleted;
+      getHoldingItem(struct.parent as Y.AbstractType<unknown>)?.deleted;
     if (!isImplied) deletions.addRange(struct.id.client, start, end);
   }
   return new Changes(changes.insertions, deletions);
