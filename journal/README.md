@@ -83,6 +83,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 
 ### Gateway and clients
 
+- [store-hand-over.md](decisions/store-hand-over.md): a fixed subject, and how an unloaded subdocument passes on its changes.
 - [gateway-io.md](decisions/gateway-io.md): serving 100,000 connections with bounded memory.
 - [client-admission.md](decisions/client-admission.md): keeping floods, crowds and slow clients within a node's CPU time and memory.
 - [idle-connections.md](decisions/idle-connections.md): connections without goroutines, large Yjs rooms, and the distance to Hocuspocus.

@@ -21,3 +21,7 @@ Another model tester found that a `connect` in a `status` listener bypasses the 
 
 **Test.** "a provider reconnects after it has unloaded an unsaved subdocument" in `sdk/typescript/test/yjs-moved-subdocuments.test.ts`, and the sequences with reconnects in `yjs-subdocument-model.test.ts`.
 "a provider with a store reconnects after it has unloaded an unsaved subdocument" in `yjs-known-issues.test.ts` is expected to fail, as is its case with a status listener.
+
+## Outcome
+
+Fixed by [a fixed subject and one hand-over](../decisions/store-hand-over.md).

@@ -31,3 +31,7 @@ A page without a token or `subject` does not show the stored edits of earlier pa
 ## Test
 
 In `sdk/typescript/test/stored-authors.test.ts`: "a new client's edit belongs to its first token", and the two tests after it.
+
+## Outcome
+
+Fixed by [a fixed subject and one hand-over](../decisions/store-hand-over.md).

@@ -27,3 +27,7 @@ A session asks for a token at its first edit.
 ## Tests
 
 In `sdk/typescript/test`: `stored-authors.test.ts`, and `persistence.test.ts`, "an edit stays with its user".
+
+## Outcome
+
+Fixed by [a fixed subject and one hand-over](../decisions/store-hand-over.md).

@@ -11,3 +11,7 @@ If the second user moves the instance itself, the first user's draft is stored a
 and that a hung `getToken` delayed the next open by 10 s. It was undone. Ending the presumption when the session ends was not tried.
 
 **Test.** The two cases "the next user …" in `sdk/typescript/test/yjs-subdocument-authors.test.ts` are expected to fail.
+
+## Outcome
+
+Fixed by [a fixed subject and one hand-over](../decisions/store-hand-over.md).

@@ -9,3 +9,7 @@
 **Fix.** None was tried. An earlier instance could end once a later one has its updates, but the later one would then have to own its stored queue, and to pass those updates on after a failure. A mistake there loses drafts.
 
 **Test.** "a subdocument is edited and reloaded many times offline" in `sdk/typescript/test/yjs-known-issues.test.ts` is expected to fail.
+
+## Outcome
+
+Fixed by [a fixed subject and one hand-over](../decisions/store-hand-over.md).

@@ -23,7 +23,14 @@ export function createTypeScriptDriver(): Driver {
     connect({ urls, sites, tokenUrl, ...input }) {
       documentId = input.documentId;
       const getToken = tokenUrl ? (id: string) => requestToken(tokenUrl, id) : undefined;
-      client = new Client({ urls, sites, documentId, getToken, returnIntervalMs: 2000 });
+      client = new Client({
+        urls,
+        sites,
+        documentId,
+        getToken,
+        subject: "",
+        returnIntervalMs: 2000,
+      });
       client.on("connect", ({ site }) => record.sites.push(site));
     },
     setSites: ({ sites }) => client.setSites(sites),

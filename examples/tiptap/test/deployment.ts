@@ -58,7 +58,7 @@ export class Deployment {
   /** Runs `operation` with an administrator's client, which does not use the proxies. */
   async runAsAdmin<T>(operation: (client: Client) => Promise<T>): Promise<T> {
     const sites = this.cluster.nodes.map((node) => ({ name: node.site, urls: [node.client_url] }));
-    const client = new Client({ sites, getToken: getAdminToken });
+    const client = new Client({ sites, getToken: getAdminToken, subject: "" });
     return operation(client).finally(() => client.close());
   }
 

@@ -3,7 +3,7 @@ import { raceAbort } from "./async.ts";
 import { fetchClusterUrls } from "./cluster-urls.ts";
 import type { Connection } from "./connection.ts";
 import { Connector } from "./connector.ts";
-import type { EditStore } from "./edit-store.ts";
+import type { EditStore, ExportedEdits } from "./edit-store.ts";
 import { Emitter } from "./emitter.ts";
 import { BivaneError, createRetryableError, hasErrorCode } from "./errors.ts";
 import { DEFAULT_RETURN_INTERVAL_MS } from "./nearer-site.ts";
@@ -15,7 +15,7 @@ import { Session } from "./session.ts";
 import { SiteRanking, type Site } from "./sites.ts";
 import { SnapshotRequest } from "./snapshot-request.ts";
 import { StoredEdits } from "./stored-edits.ts";
-import { readSubject, validateSubject, type Credentials } from "./subject.ts";
+import { validateSubject } from "./subject.ts";
 import { getPageEnd } from "./subscription.ts";
 import { fetchToken, type TokenSource } from "./token.ts";
 import * as validation from "./validation.ts";
@@ -36,9 +36,9 @@ export interface ClientOptions {
   returnIntervalMs?: number;
   /** Required unless the nodes run without authentication. */
   getToken?: TokenSource;
-  /** The signed-in user, so that stored edits return before a token does. Default: its "sub". */
+  /** The user, who never changes: the "sub" of the tokens, or any name if they have none. `getToken` requires it. */
   subject?: string;
-  /** Default: an IndexedDbEditStore in browsers, and null, which is memory only, in Node. */
+  /** Default: an IndexedDbEditStore in browsers, and null in Node. With null, pending edits end with the client. */
   store?: EditStore | null;
 }
 
@@ -74,6 +74,7 @@ export interface ReadOptions extends RequestOptions {
 export class Client extends Emitter<ClientEvents> {
   private readonly context: SessionContext;
   private readonly ranking: SiteRanking;
+  private readonly storedEdits: StoredEdits;
 
   /** Connects in the background. */
   constructor(options: ClientOptions) {
@@ -84,20 +85,29 @@ export class Client extends Emitter<ClientEvents> {
     if (!Array.isArray(urls) || (sites ? urls.length > 0 : urls.length === 0)) {
       throw new BivaneError("invalid_request", "expected either urls, a non-empty array, or sites");
     }
+    if (getToken && typeof subject !== "string") {
+      const message = 'a client with getToken needs subject, the "sub" of the user\'s tokens';
+      throw new BivaneError("invalid_request", message);
+    }
     this.ranking = new SiteRanking(urls.map(validation.normalizeUrl), documentId);
     const connector = new Connector(this.ranking, returnIntervalMs, {
       handleConnect: (connection) => {
-        void this.context.storedEdits?.sendInBackground(connection.signal);
+        void this.storedEdits.sendInBackground(connection.signal);
         this.emit("connect", getEndpoint(connection));
       },
       handleDisconnect: (error) => this.emit("disconnect", error),
       handleDialFailure: (error) => this.emit("warning", error),
     });
+    this.storedEdits = this.createStoredEdits(store, subject ?? "");
     this.context = {
       connector,
-      fetchCredentials: (id) => this.fetchCredentials(getToken, id, subject),
-      subject: subject ?? (getToken ? undefined : ""),
-      storedEdits: store ? this.createStoredEdits(store) : undefined,
+      fetchToken: async (id) => {
+        const token = await fetchToken(getToken, id);
+        validateSubject(token, this.context.subject);
+        return token;
+      },
+      subject: subject ?? "",
+      storedEdits: this.storedEdits,
       urls: this.ranking.seedUrls.slice(0, MAX_STORED_URL_COUNT),
     };
     if (sites) this.setSites(sites);
@@ -156,16 +166,8 @@ export class Client extends Emitter<ClientEvents> {
 
   /** Creates the document if it does not exist, and reports whether this call created it. */
   async create(documentId: string, options: RequestOptions = {}): Promise<boolean> {
-    const creationId = generateCreationId();
-    const response = await this.runRequest(documentId, options, (connection, { token }, signal) => {
-      const sendCreate = (create: protocol.Request["create"]): Promise<protocol.Response> =>
-        sendRequest(connection, { documentId, token, create }, signal);
-      return sendCreate({ creationId }).catch((error: unknown) => {
-        // Nodes of earlier releases refuse creationId.
-        if (hasErrorCode(error, "invalid_request")) return sendCreate({});
-        throw error;
-      });
-    });
+    const create = { creationId: generateCreationId() };
+    const response = await this.runOperation(documentId, { create }, options);
     return response.created;
   }
 
@@ -176,7 +178,7 @@ export class Client extends Emitter<ClientEvents> {
   async createWithPrefix(prefix: string, options: RequestOptions = {}): Promise<string> {
     validation.validateIdPrefix(prefix);
     const request = { documentId: prefix, create: { generatesId: true } };
-    const response = await this.retryAttempts(prefix, options, (connection, { token }, signal) =>
+    const response = await this.retryAttempts(prefix, options, (connection, token, signal) =>
       sendRequest(connection, { ...request, token }, signal),
     );
     return response.documentId!;
@@ -198,7 +200,7 @@ export class Client extends Emitter<ClientEvents> {
     const response = await this.runRequest(
       documentId,
       options,
-      async (connection, { token }, signal) => {
+      async (connection, token, signal) => {
         const fence = await fencer.fetchFence(connection, token, signal);
         return sendRequest(connection, { documentId, token, move: { site, fence } }, signal);
       },
@@ -211,7 +213,7 @@ export class Client extends Emitter<ClientEvents> {
     await this.runOperation(documentId, { delete: {} }, options).catch((error: unknown) => {
       if (!hasErrorCode(error, "deleted")) throw error;
     });
-    await this.context.storedEdits?.eraseDocument(documentId);
+    await this.storedEdits.eraseDocument(documentId);
   }
 
   /** Replaces the edits up to `seq` with `data`. Needs the "snapshot" permission. */
@@ -226,7 +228,7 @@ export class Client extends Emitter<ClientEvents> {
     let path = `/v1/docs/${encodeURIComponent(documentId)}/snapshot?seq=${seq}`;
     if (options.historyId) path += `&history_id=${encodeURIComponent(options.historyId)}`;
     const request = new SnapshotRequest(documentId, path, new Uint8Array(data));
-    await this.runRequest(documentId, options, (connection, { token }, signal) =>
+    await this.runRequest(documentId, options, (connection, token, signal) =>
       request.sendAttempt(connection, token, signal),
     );
   }
@@ -253,10 +255,26 @@ export class Client extends Emitter<ClientEvents> {
     const { historyId = 0, keepDeleted, clientId = "", isDryRun } = options;
     const storeYjsUpdate = { historyId, keepDeleted, clientId, isDryRun };
     validation.validateBytes(update, validation.MAX_UPLOAD_BYTES, "document_too_large");
-    await this.runRequest(documentId, options, (connection, { token, subject }, signal) => {
-      validateSubject(subject, options.author);
-      return sendRequest(connection, { documentId, token, storeYjsUpdate }, signal, update);
+    await this.runRequest(documentId, options, (connection, token, signal) =>
+      sendRequest(connection, { documentId, token, storeYjsUpdate }, signal, update),
+    );
+  }
+
+  /** Returns the user's unsaved edits that closed sessions have left, of `documentId` or of all documents. */
+  async exportStoredEdits(documentId?: string): Promise<ExportedEdits[]> {
+    const exported: ExportedEdits[] = [];
+    await this.storedEdits.visitQueues(documentId, (id, { clientId, edits, metadata }) => {
+      exported.push({ documentId: id, clientId, edits, isYjs: !!metadata?.yjs });
     });
+    return exported;
+  }
+
+  /**
+   * Deletes what exportStoredEdits returns, so that it is never sent. Close the sessions and providers first, because
+   * an open one still sends the edits that it has taken. It also works after `close`, as at a sign-out.
+   */
+  discardStoredEdits(documentId?: string): Promise<void> {
+    return this.storedEdits.visitQueues(documentId, (_, { queue }) => queue.deleteEdits(Infinity));
   }
 
   /** Reconnects to `sites`, nearest first, and ends discovery. Empty takes the client offline. */
@@ -285,20 +303,10 @@ export class Client extends Emitter<ClientEvents> {
     this.context.connector.close();
   }
 
-  private async fetchCredentials(
-    getToken: TokenSource | undefined,
-    documentId: string,
-    defaultSubject = "",
-  ): Promise<Credentials> {
-    const token = await fetchToken(getToken, documentId);
-    const subject = readSubject(token) || defaultSubject;
-    this.context.storedEdits?.recordSubject(subject);
-    return { token, subject };
-  }
-
-  private createStoredEdits(store: EditStore): StoredEdits {
+  private createStoredEdits(store: EditStore | null, subject: string): StoredEdits {
     return new StoredEdits(store, {
-      fetchSubject: async (documentId) => (await this.context.fetchCredentials(documentId)).subject,
+      subject,
+      fetchToken: (documentId) => this.context.fetchToken(documentId),
       listUrls: () => [...this.ranking.seedUrls, ...this.ranking.sites.flatMap(({ urls }) => urls)],
       fetchClusterUrls: async (signal) =>
         fetchClusterUrls((await this.context.connector.waitConnected(signal)).url, signal),
@@ -314,7 +322,7 @@ export class Client extends Emitter<ClientEvents> {
     operation: Partial<protocol.Request>,
     options: RequestOptions,
   ): Promise<protocol.Response> {
-    return this.runRequest(documentId, options, (connection, { token }, signal) =>
+    return this.runRequest(documentId, options, (connection, token, signal) =>
       sendRequest(connection, { ...operation, documentId, token }, signal),
     );
   }
@@ -338,12 +346,9 @@ export class Client extends Emitter<ClientEvents> {
     const attempt = async (signal: AbortSignal) => {
       connector.throwIfClosed();
       connector.expediteReconnect();
-      const credentials = await raceAbort(
-        this.context.fetchCredentials(documentId),
-        connector.closeSignal,
-      );
+      const token = await raceAbort(this.context.fetchToken(documentId), connector.closeSignal);
       const connection = await connector.waitConnected(signal);
-      return send(connection, credentials, signal).catch((error: BivaneError) => {
+      return send(connection, token, signal).catch((error: BivaneError) => {
         // The next attempt uses another connection, so this node's retryAfterMs does not apply.
         const hasLeftNode = error === connection.closeReason && error.retryable;
         throw hasLeftNode ? createRetryableError(error.code, error.message) : error;
@@ -359,11 +364,7 @@ function generateCreationId(): number {
   return Number(crypto.getRandomValues(new BigUint64Array(1))[0]! >> 11n);
 }
 
-type SendAttempt<T> = (
-  connection: Connection,
-  credentials: Credentials,
-  signal: AbortSignal,
-) => Promise<T>;
+type SendAttempt<T> = (connection: Connection, token: string, signal: AbortSignal) => Promise<T>;
 
 function getEndpoint({ hello, url }: Connection): Endpoint {
   return { site: hello.site, node: hello.node, url };

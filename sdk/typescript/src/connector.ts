@@ -17,6 +17,8 @@ const STABLE_LIFETIME_MS = 2000;
 const MAX_UNSTABLE_COUNT = 3;
 /** How long an Open names the site that the client has left. */
 const SUSPICION_LIFETIME_MS = 2000;
+/** After this time a silent connection is closed, so that its sessions no longer count as synced. */
+const MAX_SILENCE_MS = 18_000;
 /** A silence within this long of the previous one, times the current factor, doubles the factor. */
 const REPEATED_SILENCE_MS = 15_000;
 const MAX_TIMEOUT_FACTOR = 256;
@@ -189,12 +191,16 @@ export class Connector {
       };
       next.then(adopt, () => {});
     };
-    // The silent node is kept until another answers, so a local network stall costs no reconnect.
+    // The silent node is kept until another answers or MAX_SILENCE_MS pass, so a short local stall costs no reconnect.
     connection.onSilence = (signal) => {
       this.ranking.recordFailure(connection.url, "node_silent");
       const reason = createRetryableError("node_silent", `${connection.url} did not answer a ping`);
       const plan = this.ranking.planFailover(connection, reason.code);
       replaceConnection(this.dialWithRetries(plan, signal), reason);
+      sleep(MAX_SILENCE_MS, signal).then(
+        () => connection.close(reason),
+        () => {},
+      );
     };
     connection.onWrongClock = (reason) => {
       connection.onWrongClock = undefined;

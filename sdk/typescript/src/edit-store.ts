@@ -14,13 +14,6 @@ export interface EditStore {
    * sends those edits although no session of their document is open.
    */
   listQueues?(): Promise<QueueName[]>;
-  /**
-   * Receives the subject of each token. A store that several users share attributes edits without
-   * QueueMetadata.subject to the last one.
-   */
-  recordSubject?(subject: string): Promise<void>;
-  /** Returns the last subject that recordSubject has received, or "". */
-  readSubject?(): Promise<string>;
 }
 
 /** The arguments with which a queue was created. */
@@ -36,7 +29,7 @@ export interface EditQueue {
    * waits for the result, and after a failure starts with the same edits, unless they have acks.
    */
   addEdits(edits: PendingEdit[], metadata: QueueMetadata): Promise<void>;
-  /** Receives the edits that are not stored yet with the subject of `metadata`, so that it can save them if the page unloads. */
+  /** Receives the edits that are not stored yet, so that it can save them if the page unloads. */
   guardEdits?(edits: readonly PendingEdit[], metadata: QueueMetadata): void;
   /** Replaces the metadata of a queue that has edits. */
   setMetadata?(metadata: QueueMetadata): Promise<void>;
@@ -48,7 +41,7 @@ export interface EditQueue {
 
 /** Says who may send a queue's edits, how, and to which cluster. It can be stored as JSON. */
 export interface QueueMetadata {
-  /** The author: "" if tokens have no subject, and absent until the session has had a token. */
+  /** The author, or "" if any user may send the edits. Only an earlier release omitted it. */
   subject?: string;
   /** Present if the edits are the updates of a YjsProvider. */
   yjs?: YjsSettings;
@@ -70,7 +63,7 @@ export interface QueueMetadata {
    * then have applied other edits with the same client_seqs.
    */
   ownsClientSeqs?: boolean;
-  /** The library has generated the client ID before it knew the subject. */
+  /** Release 0.3.0 generated the client ID before it knew the subject, and may have presumed that. */
   isClientIdGenerated?: boolean;
   /** The history that the session saw, if it was ever opened. */
   historyId?: number;
@@ -85,6 +78,14 @@ export interface QueueMetadata {
 export interface YjsSettings {
   /** Compaction keeps deleted content, as a Y.Doc with `gc: false` does. */
   keepDeleted: boolean;
+}
+
+/** The unsaved edits of one closed session, as Client.exportStoredEdits returns them. */
+export interface ExportedEdits extends QueueName {
+  /** At least one, in order. */
+  edits: PendingEdit[];
+  /** The edits are the updates of a YjsProvider. */
+  isYjs: boolean;
 }
 
 /** A queue whose session ended before its edits had acks. */

@@ -2,7 +2,14 @@ export { Client } from "./client.ts";
 export type { ClientEvents, ClientOptions, Endpoint, ReadOptions } from "./client.ts";
 export { findNearestUrl } from "./discovery/nearest-url.ts";
 export type { NearestUrlOptions } from "./discovery/nearest-url.ts";
-export type { ClaimedQueue, EditQueue, EditStore, QueueMetadata, QueueName } from "./edit-store.ts";
+export type {
+  ClaimedQueue,
+  EditQueue,
+  EditStore,
+  ExportedEdits,
+  QueueMetadata,
+  QueueName,
+} from "./edit-store.ts";
 export { BivaneError, hasErrorCode } from "./errors.ts";
 export { IndexedDbEditStore } from "./indexeddb-store.ts";
 export type { Ack, PendingEdit } from "./outbox.ts";

@@ -1,4 +1,10 @@
-import { openDB, type DBSchema, type IDBPDatabase, type IDBPTransaction } from "idb";
+import {
+  openDB,
+  type DBSchema,
+  type IDBPDatabase,
+  type IDBPObjectStore,
+  type IDBPTransaction,
+} from "idb";
 import { Deferred } from "./async.ts";
 import type { ClaimedQueue, EditQueue, EditStore, QueueMetadata, QueueName } from "./edit-store.ts";
 import { BivaneError } from "./errors.ts";
@@ -16,7 +22,7 @@ import { UnloadBackup } from "./unload-backup.ts";
 const SCHEMA_VERSION = 1;
 /** A page that is unloading releases its locks within this time. */
 const LOCK_TIMEOUT_MS = 1000;
-/** The key of the last token's subject. A string sorts before every BatchKey. */
+/** Earlier releases stored the last token's subject under this key. A string sorts before every BatchKey. */
 const SUBJECT_KEY = "subject";
 
 /** The createdAt of this page's last queue, before and after its comparison with the stored ones. */
@@ -39,6 +45,8 @@ export class IndexedDbEditStore implements EditStore {
   private readonly liveKeys = new Set<QueueKey>();
   /** The keys of the claimed queues that are not released. */
   private readonly claimedKeys = new Set<QueueKey>();
+  /** The stored batches of each created or claimed queue that is not released. Their sessions hold the same data. */
+  private readonly heldBatches = new Map<QueueKey, Batch[]>();
   private readonly backup: UnloadBackup;
 
   /** `name` names the database. Clusters that share document IDs need separate ones. */
@@ -57,6 +65,7 @@ export class IndexedDbEditStore implements EditStore {
     const key: QueueKey = [documentId, [lastCreationTimes.provisional], clientId];
     const released = new Deferred();
     this.liveKeys.add(key);
+    this.heldBatches.set(key, []);
     const acquireLock = () => this.acquireLock(key, released.promise, {});
     // If the database has failed, the queue's first write reports that.
     return this.openQueue(key, this.orderQueue(key).then(acquireLock, acquireLock), released);
@@ -87,20 +96,6 @@ export class IndexedDbEditStore implements EditStore {
       .map(([documentId, , clientId]) => ({ documentId, clientId }));
   }
 
-  async recordSubject(subject: string): Promise<void> {
-    if (subject === (await this.readSubject())) return;
-    // A copy without a subject belongs to the previous user.
-    for (const [key, batch] of this.backup.readCopies()) {
-      const attributed = await this.attributeBatch(batch);
-      if (attributed !== batch) this.backup.writeCopy(key, attributed);
-    }
-    await this.writeRecords([[SUBJECT_KEY, subject]]);
-  }
-
-  async readSubject(): Promise<string> {
-    return ((await (await this.openDatabase()).get("edits", SUBJECT_KEY)) ?? "") as string;
-  }
-
   /** Raises the createdAt of the new `key` above that of every stored queue, since a clock can go back. */
   private async orderQueue(key: QueueKey): Promise<void> {
     const times = (await this.readQueueKeys(getDocumentRange(key[0]))).map(getCreationTime);
@@ -120,7 +115,7 @@ export class IndexedDbEditStore implements EditStore {
     // Another tab may move a copy to the database meanwhile, so the copies are read first.
     const batchKeys = [
       ...this.backup.listCopies().filter((key) => range.includes(key)),
-      ...((await (await this.openDatabase()).getAllKeys("edits", range)) as BatchKey[]),
+      ...((await (await this.startRead()).getAllKeys(range)) as BatchKey[]),
     ];
     const keys = new Map(batchKeys.map(([key]) => [JSON.stringify(key), key]));
     return [...keys.values()].sort(
@@ -147,6 +142,7 @@ export class IndexedDbEditStore implements EditStore {
     }
     if (batch.length === 0) return undefined;
     this.claimedKeys.add(key);
+    this.heldBatches.set(key, [batch]);
     return {
       queue: this.openQueue(key, locked, released),
       clientId: key[2],
@@ -171,8 +167,7 @@ export class IndexedDbEditStore implements EditStore {
   private async readQueue(key: QueueKey): Promise<Batch> {
     const copies = this.backup.readCopies(key);
     for (const copy of copies) copy[1] = await this.attributeBatch(copy[1]);
-    const database = await this.openDatabase();
-    const batches = (await database.getAll("edits", getEditRange(key, Infinity))) as Batch[];
+    const batches = (await (await this.startRead()).getAll(getEditRange(key, Infinity))) as Batch[];
     if (copies.length > 0) {
       const deleteCopies = () => copies.forEach(([batchKey]) => this.backup.deleteCopy(batchKey));
       await this.writeRecords(copies).then(deleteCopies, () => {});
@@ -184,13 +179,17 @@ export class IndexedDbEditStore implements EditStore {
     if (this.database) return this.database;
     const discardDatabase = () => (this.database = undefined);
     const database = openDB<Schema>(this.name, SCHEMA_VERSION, {
-      upgrade: (created) => void created.createObjectStore("edits"),
+      upgrade: (created) => this.restoreBatches(created.createObjectStore("edits")),
       // The application is deleting the database, for example at sign-out.
       blocking: (_version, _nextVersion, event) => {
         (event.target as IDBDatabase).close();
         discardDatabase();
       },
-      terminated: discardDatabase,
+      // The browser may have cleared the site's data.
+      terminated: () => {
+        discardDatabase();
+        if ([...this.heldBatches.values()].flat().length > 0) this.openDatabase().catch(() => {});
+      },
     });
     database.catch(discardDatabase);
     return (this.database = database);
@@ -232,27 +231,31 @@ export class IndexedDbEditStore implements EditStore {
         this.backup.releaseGuard(key);
         this.claimedKeys.delete(key);
         this.liveKeys.delete(key);
+        this.heldBatches.delete(key);
         this.releases = Promise.all([this.releases, operations]).then(() => released.resolve());
       },
     };
   }
 
-  /** Returns `batch`, with the last user as its author if its session had no token. */
+  /** An earlier release copied edits without an author if their session had no token. They are its last user's. */
   private async attributeBatch(batch: Batch): Promise<Batch> {
     const { metadata } = batch.at(-1)!;
     if (!metadata || metadata.subject !== undefined) return batch;
-    return attachMetadata(batch, { ...metadata, subject: await this.readSubject() });
+    const subject = await (await this.startRead()).get(SUBJECT_KEY);
+    return attachMetadata(batch, { ...metadata, subject: (subject ?? "") as string });
   }
 
   private async writeBatch(key: QueueKey, batch: Batch): Promise<void> {
-    await this.writeRecords([[[key, batch.at(-1)!.clientSeq], await this.attributeBatch(batch)]]);
+    await this.writeRecords([[[key, batch.at(-1)!.clientSeq], batch]]);
+    this.heldBatches.get(key)?.push(batch);
   }
 
   private async writeMetadata(key: QueueKey, metadata: QueueMetadata): Promise<void> {
     for (const [batchKey, batch] of this.backup.readCopies(key)) {
       this.backup.writeCopy(batchKey, attachMetadata(batch, metadata));
     }
-    metadata = { ...metadata, subject: metadata.subject ?? (await this.readSubject()) };
+    const batches = this.heldBatches.get(key) ?? [];
+    if (batches.length > 0) batches.push(attachMetadata(batches.pop()!, metadata));
     // With one transaction, a batch that another tab deletes meanwhile does not return.
     const { store, done } = await this.startWrite();
     const updateLastBatch = async () => {
@@ -270,16 +273,56 @@ export class IndexedDbEditStore implements EditStore {
     await Promise.all([...writes, transaction.done]);
   }
 
-  private async startWrite(): Promise<IDBPTransaction<Schema, ["edits"], "readwrite">> {
+  private async startRead(): Promise<IDBPObjectStore<Schema, ["edits"], "edits">> {
+    const { store, done } = await this.startTransaction((database) =>
+      database.transaction("edits"),
+    );
+    // The request reports a failure.
+    done.catch(() => {});
+    return store;
+  }
+
+  private startWrite(): Promise<IDBPTransaction<Schema, ["edits"], "readwrite">> {
     // By default, a browser completes a transaction without syncing it to disk.
-    return (await this.openDatabase()).transaction("edits", "readwrite", { durability: "strict" });
+    return this.startTransaction((database) =>
+      database.transaction("edits", "readwrite", { durability: "strict" }),
+    );
+  }
+
+  /** A browser can end the connection of a suspended tab without an event. Only the next transaction shows that. */
+  private async startTransaction<T>(start: (database: IDBPDatabase<Schema>) => T): Promise<T> {
+    const opened = this.openDatabase();
+    const database = await opened;
+    try {
+      return start(database);
+    } catch (error) {
+      if ((error as DOMException).name !== "InvalidStateError") throw error;
+      if (this.database === opened) this.database = undefined;
+      return start(await this.openDatabase());
+    }
+  }
+
+  /** Stores the edits of the open queues again in a new database, because later ones could never be applied without them. */
+  private restoreBatches(
+    store: IDBPObjectStore<Schema, ArrayLike<"edits">, "edits", "versionchange">,
+  ): void {
+    for (const [key, batches] of this.heldBatches) {
+      // A failure aborts the transaction, and with it the opening.
+      for (const batch of batches) store.put(batch, [key, batch.at(-1)!.clientSeq]).catch(() => {});
+    }
   }
 
   private async deleteBatches(key: QueueKey, lastClientSeq: number): Promise<void> {
     for (const batchKey of this.backup.listCopies(key)) {
       if (batchKey[1] <= lastClientSeq) this.backup.deleteCopy(batchKey);
     }
-    await (await this.openDatabase()).delete("edits", getEditRange(key, lastClientSeq));
+    const isKept = (batch: Batch) => batch.at(-1)!.clientSeq > lastClientSeq;
+    const batches = this.heldBatches.get(key);
+    if (batches) this.heldBatches.set(key, batches.filter(isKept));
+    const { store, done } = await this.startTransaction((database) =>
+      database.transaction("edits", "readwrite"),
+    );
+    await Promise.all([store.delete(getEditRange(key, lastClientSeq)), done]);
   }
 }
 

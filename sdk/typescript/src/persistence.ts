@@ -1,4 +1,4 @@
-import { Deferred, raceAbort, sleep } from "./async.ts";
+import { raceAbort, sleep } from "./async.ts";
 import type { ClaimedQueue, QueueMetadata, QueueName } from "./edit-store.ts";
 import { createStoreError, hasErrorCode, type BivaneError } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
@@ -12,10 +12,7 @@ import {
 } from "./stored-edits.ts";
 import { canSendEdits } from "./subject.ts";
 
-/**
- * A store that does not answer within this time has failed, and no longer delays the session's own
- * edits. A claim may first wait 10 s for the token of a closed session.
- */
+/** A store that does not answer within this time has failed, and no longer delays the session's own edits. */
 const CLAIM_TIMEOUT_MS = 15_000;
 /** A queue that got one of these has expired or is another user's, and no longer counts as pending. */
 const PERMANENT_ERROR_CODES = ["client_expired", "client_id_taken"];
@@ -34,17 +31,11 @@ export interface PersistenceListener {
   mergeEdits: (edits: PendingEdit[]) => PendingEdit[];
   /** `isBlocking`, `isRestoring`, `restoredCount` or `refusal` changed. */
   handleProgress(): void;
-  /** An edit of the session is being stored. */
-  handleEdit(): void;
   handleWarning(error: BivaneError): void;
 }
 
 /** Stores the pending edits of one session, and sends those that its user's earlier sessions left. */
 export class Persistence {
-  /** Restored edits are older than the session's own, which must wait. */
-  isBlocking = true;
-  /** The store may hold edits of earlier sessions that have no ack, and that the session has not adopted. */
-  isRestoring = true;
   /** The session has ended before it could take the queues that it had claimed. */
   hasUnreadQueues = false;
   /** The number of restored edits that this object is sending. */
@@ -53,7 +44,11 @@ export class Persistence {
   private readonly refusals = new Map<ClaimedQueue, BivaneError>();
   private readonly writer: QueueWriter;
   private readonly controller = new AbortController();
-  private readonly subjectKnown = new Deferred();
+  /** The claims for which isBlocking and isRestoring hold. */
+  private readonly blockingClaims = new Set<object>();
+  private readonly restoringClaims = new Set<object>();
+  /** Identifies the queues that earlier claims have taken. */
+  private readonly takenQueues = new Set<string>();
 
   constructor(
     private readonly storedEdits: StoredEdits,
@@ -62,12 +57,27 @@ export class Persistence {
     private readonly listener: PersistenceListener,
   ) {
     this.writer = new QueueWriter(metadata, {
-      createQueue: () => storedEdits.store.createQueue(name.documentId, name.clientId),
+      createQueue: () => storedEdits.createQueue(name),
+      handleUnwritten: (edits) => storedEdits.keepInMemory(name, edits, this.writer.metadata),
       mergeEdits: listener.mergeEdits,
       reportFailure: this.reportFailure,
     });
-    if (metadata.subject !== undefined) this.subjectKnown.resolve();
-    void this.restoreQueues(this.controller.signal);
+    this.takeReleasedQueues();
+  }
+
+  /** Restored edits are older than the session's own, which must wait. */
+  get isBlocking(): boolean {
+    return this.blockingClaims.size > 0;
+  }
+
+  /** The store may hold edits of earlier sessions that have no ack, and that the session has not adopted. */
+  get isRestoring(): boolean {
+    return this.restoringClaims.size > 0;
+  }
+
+  /** Takes the queues that other sessions of the document have released since the last call, or are releasing. */
+  takeReleasedQueues(): void {
+    if (!this.controller.signal.aborted) void this.restoreQueues(this.controller.signal);
   }
 
   /** Why some restored edits are not saved. */
@@ -83,7 +93,6 @@ export class Persistence {
   /** Stores `edit`. After close, it starts a new queue, which the next close releases. */
   recordEdit(edit: PendingEdit): void {
     this.writer.recordEdit(edit);
-    this.listener.handleEdit();
   }
 
   recordAck(clientSeq: number): void {
@@ -102,71 +111,65 @@ export class Persistence {
     this.writer.setMetadata("adoptedClientIds", [...adoptedClientIds, clientId]);
   }
 
-  recordSubject(subject: string): void {
-    this.writer.setMetadata("subject", subject);
-    this.subjectKnown.resolve();
-  }
-
-  /** Attributes the session's own edits to `subject`. Only recordSubject unlocks that user's other edits. */
-  presumeSubject(subject: string): void {
-    this.writer.setMetadata("subject", subject);
-  }
-
   recordOpened({ historyId, seq }: Opened): void {
     this.writer.setMetadata("historyId", historyId);
     this.writer.setMetadata("knownSeq", this.writer.metadata.knownSeq ?? seq);
   }
 
-  /** Releases the queues. It first waits for `tokenRequest`, which may name their author. */
-  close(reason: BivaneError, tokenRequest?: Promise<unknown>): void {
+  /** Releases the queues. */
+  close(reason: BivaneError): void {
     this.controller.abort(reason);
-    void this.storedEdits.runInOrder(this.name.documentId, async () => {
-      if (tokenRequest) await tokenRequest.catch(() => {});
-      await this.writer.releaseQueue();
-    });
+    void this.storedEdits.runInOrder(this.name.documentId, () => this.writer.releaseQueue());
   }
 
-  private async claimQueues(signal: AbortSignal): Promise<ClaimedQueue[]> {
+  private async claimQueues(claim: object, signal: AbortSignal): Promise<ClaimedQueue[]> {
     const timer = setTimeout(() => {
       this.reportFailure(`claimQueues has no result after ${CLAIM_TIMEOUT_MS} ms`);
-      this.stopBlocking();
+      this.stopBlocking(claim);
     }, CLAIM_TIMEOUT_MS);
-    signal.addEventListener("abort", () => clearTimeout(timer));
+    const cancelTimer = () => clearTimeout(timer);
+    signal.addEventListener("abort", cancelTimer);
     try {
-      return await this.storedEdits.claimQueues(this.name.documentId, signal);
+      return await this.storedEdits.claimQueues(this.name.documentId, signal, this.reportFailure);
     } catch (cause) {
       this.reportFailure(cause);
       return [];
     } finally {
-      clearTimeout(timer);
+      cancelTimer();
+      signal.removeEventListener("abort", cancelTimer);
     }
   }
 
   private async restoreQueues(signal: AbortSignal): Promise<void> {
-    const claimedQueues = new Set(await this.claimQueues(signal));
+    const claim = {};
+    this.blockingClaims.add(claim);
+    this.restoringClaims.add(claim);
+    const takenQueues = new Set<string>();
+    const claimedQueues = (await this.claimQueues(claim, signal)).filter((claimed) => {
+      const key = `${claimed.edits.at(-1)?.clientSeq}/${claimed.clientId}`;
+      const isOwn = canSendEdits(this.writer.metadata.subject!, claimed.metadata?.subject);
+      if (isOwn && !this.takenQueues.has(key)) return takenQueues.add(key);
+      claimed.queue.release();
+      return false;
+    });
+    for (const key of takenQueues) this.takenQueues.add(key);
     try {
-      for (const claimed of claimedQueues) {
-        const author = claimed.metadata?.subject;
-        if (author) await raceAbort(this.subjectKnown.promise, signal);
-        if (canSendEdits(this.writer.metadata.subject, author)) continue;
-        claimedQueues.delete(claimed);
-        claimed.queue.release();
-      }
       signal.throwIfAborted();
-      await this.sendQueues([...claimedQueues], signal);
+      await this.sendQueues(claim, claimedQueues, signal);
     } catch (error) {
       if (!signal.aborted) throw error;
-      const { subject } = this.writer.metadata;
-      const mayBeOwn = ({ metadata }: ClaimedQueue) =>
-        subject === undefined || canSendEdits(subject, metadata?.subject);
-      this.hasUnreadQueues = this.isBlocking && [...claimedQueues].some(mayBeOwn);
+      this.hasUnreadQueues ||= this.blockingClaims.has(claim) && claimedQueues.length > 0;
       if (this.hasUnreadQueues) this.listener.handleProgress();
     } finally {
       for (const { queue } of claimedQueues) queue.release();
     }
   }
 
-  private async sendQueues(claimedQueues: ClaimedQueue[], signal: AbortSignal): Promise<void> {
+  private async sendQueues(
+    claim: object,
+    claimedQueues: ClaimedQueue[],
+    signal: AbortSignal,
+  ): Promise<void> {
     const adoptions: Promise<void>[] = [];
     let unsentQueues: ClaimedQueue[] = [];
     for (const claimed of claimedQueues) {
@@ -183,13 +186,13 @@ export class Persistence {
     }
     unsentQueues = await this.resendQueues(unsentQueues, signal);
     // A refusal may last for ever, so the session's own edits do not wait for another attempt.
-    this.stopBlocking();
+    this.stopBlocking(claim);
     for (let intervalMs = FIRST_RETRY_INTERVAL_MS; unsentQueues.length > 0;) {
       await sleep(intervalMs, signal);
       intervalMs = getNextRetryIntervalMs(intervalMs);
       unsentQueues = await this.resendQueues(unsentQueues, signal);
     }
-    this.isRestoring = false;
+    this.restoringClaims.delete(claim);
     this.listener.handleProgress();
     await raceAbort(Promise.all(adoptions), signal);
   }
@@ -222,8 +225,8 @@ export class Persistence {
     if (!signal.aborted) deleteClaimedEdits(claimed).catch(this.reportFailure);
   }
 
-  private stopBlocking(): void {
-    this.isBlocking = false;
+  private stopBlocking(claim: object): void {
+    this.blockingClaims.delete(claim);
     this.listener.handleProgress();
   }
 

@@ -8,6 +8,8 @@ export interface QueueWriterListener {
   createQueue(): EditQueue;
   /** See EditSource.mergeEdits. */
   mergeEdits(edits: PendingEdit[]): PendingEdit[];
+  /** Receives the edits that the queue lacks at its release. */
+  handleUnwritten(edits: PendingEdit[]): void;
   reportFailure: (cause: unknown) => void;
 }
 
@@ -18,8 +20,6 @@ export interface QueueWriterListener {
 export class QueueWriter {
   private queue?: EditQueue;
   private unwrittenEdits: PendingEdit[] = [];
-  /** The edits of the last write, whose metadata is the queue's, until the session's opening is stored. */
-  private lastBatch: PendingEdit[] = [];
   /** Set while edits up to it have acks and may still be stored. */
   private acknowledgedClientSeq?: number;
   private writtenMetadata: QueueMetadata;
@@ -72,7 +72,7 @@ export class QueueWriter {
     this.cancelRetry();
     this.queue?.release();
     this.queue = undefined;
-    this.lastBatch = [];
+    if (this.unwrittenEdits.length > 0) this.listener.handleUnwritten([...this.unwrittenEdits]);
   }
 
   private retryWrite(): void {
@@ -92,17 +92,11 @@ export class QueueWriter {
     this.unwrittenEdits = this.unwrittenEdits.filter(({ clientSeq }) => clientSeq > lastClientSeq);
   }
 
-  /** A copy of a written edit corrects the author that the store has presumed. */
-  private listGuardedEdits(): PendingEdit[] {
-    const isAuthorWritten = this.writtenMetadata.subject === this.metadata.subject;
-    return isAuthorWritten ? this.unwrittenEdits : [...this.lastBatch, ...this.unwrittenEdits];
-  }
-
   private flushQueue(): void {
     const { queue, acknowledgedClientSeq, metadata } = this;
     if (!queue) return;
     if (acknowledgedClientSeq) this.dropEdits(acknowledgedClientSeq);
-    queue.guardEdits?.(this.listGuardedEdits(), metadata);
+    queue.guardEdits?.(this.unwrittenEdits, metadata);
     if (this.writes) return;
     this.acknowledgedClientSeq = undefined;
     if (acknowledgedClientSeq)
@@ -121,11 +115,7 @@ export class QueueWriter {
     const lastEdit = edits.at(-1);
     try {
       await (lastEdit ? queue.addEdits(edits, metadata) : queue.setMetadata?.(metadata));
-      if (lastEdit) {
-        this.dropEdits(lastEdit.clientSeq);
-        this.lastBatch = edits;
-      }
-      if (metadata.historyId !== undefined) this.lastBatch = [];
+      if (lastEdit) this.dropEdits(lastEdit.clientSeq);
       this.writtenMetadata = metadata;
       this.maxBatchLength = Infinity;
       this.isFailureReported = false;

@@ -18,7 +18,7 @@ const CONTENT_REFUSALS = [...MERGE_REFUSALS, "document_too_large", "invalid_yjs_
  */
 export async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<void> {
   const { context, documentId, queue, signal } = job;
-  const options = { ...yjs, author: job.metadata?.subject, signal };
+  const options = { ...yjs, signal };
   await verifyAccess(job, yjs);
   let { edits } = job;
   // The author has seen these updates, so its own must not overtake them. Its deletions may make them fit.
@@ -53,7 +53,7 @@ export async function resendUpdates(job: ResendJob, yjs: YjsSettings): Promise<v
  */
 export async function checkPossibleUpdates(job: ResendJob): Promise<void> {
   const { context, documentId, edits, signal } = job;
-  const options = { keepDeleted: false, author: undefined, signal, isDryRun: true } as const;
+  const options = { keepDeleted: false, signal, isDryRun: true } as const;
   try {
     await context.uploadYjsUpdate(documentId, concatenateUpdates(edits), options);
   } catch (error) {
@@ -73,8 +73,7 @@ function getPrefixLength(batch: PendingEdit[]): number {
 
 /** An Open shows whether the document is accessible, without the cost of an upload. */
 async function verifyAccess(job: ResendJob, yjs: YjsSettings): Promise<void> {
-  const overrides = { subject: job.metadata?.subject, yjs };
-  const session = job.context.openSession(job.documentId, { skipHistory: true }, overrides);
+  const session = job.context.openSession(job.documentId, { skipHistory: true }, { yjs });
   session.on("warning", job.reportWarning);
   await raceAbort(session.waitSynced(), job.signal).finally(() => session.close());
 }

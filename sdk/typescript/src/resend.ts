@@ -12,8 +12,6 @@ import type { Session } from "./session.ts";
 /** The options of Client.uploadYjsUpdate. */
 export interface UploadOptions extends YjsSettings {
   signal: AbortSignal;
-  /** The user who wrote the update. */
-  author: string | undefined;
   historyId?: number;
   /** The session that has the update already, and does not download it again. */
   clientId?: string;
@@ -27,12 +25,12 @@ export interface ResendContext {
   openSession(
     documentId: string,
     options: SessionOptions,
-    overrides: Pick<SessionContext, "subject" | "yjs" | "knownSeq" | "refusesAlias">,
+    overrides: Pick<SessionContext, "yjs" | "knownSeq" | "refusesAlias">,
   ): Session;
   uploadYjsUpdate(documentId: string, update: Uint8Array, options: UploadOptions): Promise<void>;
 }
 
-/** A queue to send, with tokens of its author only. */
+/** A queue of the client's user. */
 export interface ResendJob extends ClaimedQueue {
   context: ResendContext;
   documentId: string;
@@ -124,7 +122,7 @@ async function sendRun(
   // The write of historyId follows the first token, and so has the true subject.
   const mayBePresumed = isClientIdGenerated && historyId === undefined;
   // Any user may have sent edits without an author or with a presumed one, and an alias would apply them again.
-  const overrides = { subject, yjs, knownSeq, refusesAlias: !subject || mayBePresumed };
+  const overrides = { yjs, knownSeq, refusesAlias: !subject || mayBePresumed };
   const session = context.openSession(documentId, sessionOptions, overrides);
   session.on("ack", handleAck);
   session.on("warning", reportWarning);

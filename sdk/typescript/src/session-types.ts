@@ -6,7 +6,6 @@ import type { RestoredEdits } from "./persistence.ts";
 import type { Opened, Page, Presence } from "./protocol.ts";
 import type { SessionState } from "./state.ts";
 import type { StoredEdits } from "./stored-edits.ts";
-import type { Credentials } from "./subject.ts";
 
 /** The options of Client.open. */
 export interface SessionOptions {
@@ -27,9 +26,11 @@ export interface SessionOptions {
 /** What a Session uses of its Client. */
 export interface SessionContext {
   connector: Connector;
-  fetchCredentials(documentId: string): Promise<Credentials>;
-  /** The session's user, if that is known before its first token. */
-  subject?: string;
+  /** Returns a token of `subject`. */
+  fetchToken(documentId: string): Promise<string>;
+  /** The client's user. */
+  subject: string;
+  /** Absent for a session that itself sends stored edits. */
   storedEdits?: StoredEdits;
   /** The first URLs that the client was configured with. See QueueMetadata.url. */
   urls: string[];

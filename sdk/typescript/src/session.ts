@@ -1,6 +1,6 @@
 import { Deferred } from "./async.ts";
 import type { QueueMetadata } from "./edit-store.ts";
-import { BivaneError, isTransientError, markOutcomeUnknown } from "./errors.ts";
+import { BivaneError, markOutcomeUnknown } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
 import { Outbox, type Ack, type OutboxListener, type PendingEdit } from "./outbox.ts";
 import { isPageHidden, watchVisibility } from "./page.ts";
@@ -11,7 +11,6 @@ import { SessionStream } from "./session-stream.ts";
 import type { SessionContext, SessionEvents, SessionOptions } from "./session-types.ts";
 import { StateEmitter, type SessionState } from "./state.ts";
 import type { StoredEdits } from "./stored-edits.ts";
-import { validateSubject } from "./subject.ts";
 import { Subscription } from "./subscription.ts";
 import * as validation from "./validation.ts";
 
@@ -20,18 +19,10 @@ export class Session extends StateEmitter<SessionEvents> {
   readonly readOnly: boolean;
   /** @internal */
   readonly persistence?: Persistence;
-  /** @internal The session's user, once that is known. */
-  subject?: string;
   private currentClientId: string;
   private subscription: Subscription;
   private outbox: Outbox;
   private stream: SessionStream;
-  /** Set while a call of getToken has no result. */
-  private tokenRequest?: Promise<string>;
-  /** The last user at the time of the first edit, if the session had no token then. */
-  private lastSubject?: Promise<string>;
-  /** That user is the client's own. The store's last user says nothing about who has loaded the page. */
-  private isLastSubjectFinal = false;
   /** Set from an Open until the outbox attaches to its stream. */
   private unusedLimits?: protocol.Limits;
   /**
@@ -61,7 +52,6 @@ export class Session extends StateEmitter<SessionEvents> {
     validation.validateInteger("nextClientSeq", nextClientSeq, 1);
     this.currentClientId = clientId;
     this.readOnly = options.readOnly ?? false;
-    this.subject = context.subject;
     this.subscription = new Subscription(after, options.skipHistory ?? false, historyId);
     if (options.clientId && options.nextClientSeq) {
       this.inheritedKnownSeq = Math.max(1, context.knownSeq ?? 0);
@@ -73,7 +63,7 @@ export class Session extends StateEmitter<SessionEvents> {
       omitsKnownSeq,
     );
     this.stream = this.createStream();
-    if (context.storedEdits && !this.readOnly) {
+    if (context.storedEdits?.canStore(context.yjs) && !this.readOnly) {
       this.persistence = this.createPersistence(context.storedEdits, !options.clientId);
     }
   }
@@ -161,7 +151,6 @@ export class Session extends StateEmitter<SessionEvents> {
     if (this.readOnly) throw new BivaneError("permission_denied", "the session is readOnly");
     validation.validateBytes(data, validation.MAX_EDIT_BYTES, "edit_too_large");
     const edit = this.outbox.addEdit(data, expectedSeq, result);
-    this.attributeEdits();
     this.stream.expediteOpen();
     if (expectedSeq === undefined && !this.context.source) this.persistence?.recordEdit(edit);
     this.emitState();
@@ -203,7 +192,7 @@ export class Session extends StateEmitter<SessionEvents> {
 
   private createStream(): SessionStream {
     const stream: SessionStream = new SessionStream(this.context.connector, {
-      fetchToken: () => this.requestToken(),
+      fetchToken: () => this.context.fetchToken(this.documentId),
       buildOpen: () => ({
         documentId: this.documentId,
         clientId: this.clientId,
@@ -231,38 +220,6 @@ export class Session extends StateEmitter<SessionEvents> {
     return stream;
   }
 
-  /** Finds the author of the first edit at once, because another user may sign in before a retry. */
-  private attributeEdits(): void {
-    const { storedEdits } = this.context;
-    if (!storedEdits || this.subject !== undefined || this.lastSubject || this.error) return;
-    this.lastSubject = storedEdits.readLastSubject();
-    this.isLastSubjectFinal = storedEdits.lastSubject !== undefined;
-    this.requestToken().catch((error: BivaneError) => {
-      if (!isTransientError(error)) this.endSession(error);
-    });
-  }
-
-  private requestToken(): Promise<string> {
-    return (this.tokenRequest ??= this.fetchToken().finally(() => (this.tokenRequest = undefined)));
-  }
-
-  private async fetchToken(): Promise<string> {
-    try {
-      const { token, subject } = await this.context.fetchCredentials(this.documentId);
-      validateSubject(subject, this.subject);
-      this.subject = subject;
-      this.persistence?.recordSubject(subject);
-      return token;
-    } catch (error) {
-      const lastSubject = await this.lastSubject;
-      if (lastSubject && this.subject === undefined) {
-        this.persistence?.presumeSubject(lastSubject);
-        if (this.isLastSubjectFinal) this.subject = lastSubject;
-      }
-      throw error;
-    }
-  }
-
   private createPersistence(storedEdits: StoredEdits, ownsClientSeqs: boolean): Persistence {
     const { documentId, clientId } = this;
     const { subject, yjs, urls, source } = this.context;
@@ -272,7 +229,6 @@ export class Session extends StateEmitter<SessionEvents> {
       url: urls[0],
       otherUrls: urls.slice(1),
       ownsClientSeqs,
-      isClientIdGenerated: ownsClientSeqs && subject === undefined,
     };
     if (source) metadata.adoptedClientIds = [];
     return new Persistence(storedEdits, { documentId, clientId }, metadata, {
@@ -288,7 +244,6 @@ export class Session extends StateEmitter<SessionEvents> {
           source?.handleStoreRead?.();
       },
       handleWarning: (error) => this.emit("warning", error),
-      handleEdit: () => this.attributeEdits(),
     });
   }
 
@@ -309,7 +264,7 @@ export class Session extends StateEmitter<SessionEvents> {
     if (this.outbox.hasLargeBacklog && !this.subscription.isOpened) return;
     const windowSize = this.unusedLimits.maxUnacknowledgedEdits;
     this.unusedLimits = undefined;
-    const refusesAlias = (this.context.refusesAlias && !!this.subject) || undefined;
+    const refusesAlias = (this.context.refusesAlias && !!this.context.subject) || undefined;
     this.outbox.attach(
       (append) => this.stream.send({ append: { ...append, refusesAlias } }),
       windowSize,
@@ -395,7 +350,7 @@ export class Session extends StateEmitter<SessionEvents> {
     if (mayResend && error.code !== "deleted") error = markOutcomeUnknown(error);
     this.error = error;
     this.stream.close(error);
-    this.persistence?.close(error, this.subject === undefined ? this.tokenRequest : undefined);
+    this.persistence?.close(error);
     if (error.code === "deleted") void this.context.storedEdits?.eraseDocument(this.documentId);
     this.outbox.rejectAll(error);
     this.emitState();

@@ -15,6 +15,20 @@ export interface SessionState {
   error?: BivaneError;
 }
 
+/** Returns the state of several documents together. The first refusal and the first error count. */
+export function mergeStates(states: SessionState[]): SessionState {
+  return states.reduce(
+    (merged, state) => ({
+      isSynced: merged.isSynced && state.isSynced,
+      isSaved: merged.isSaved && state.isSaved,
+      pendingCount: merged.pendingCount + state.pendingCount,
+      refusal: merged.refusal ?? state.refusal,
+      error: merged.error ?? state.error,
+    }),
+    { isSynced: true, isSaved: true, pendingCount: 0 },
+  );
+}
+
 const STATE_KEYS = ["isSynced", "isSaved", "pendingCount", "refusal", "error"] as const;
 
 function isSameState(first: SessionState, second?: SessionState): boolean {

@@ -1,6 +1,15 @@
 import { raceAbort, sleep } from "./async.ts";
-import type { ClaimedQueue, EditStore, QueueMetadata } from "./edit-store.ts";
+import type {
+  ClaimedQueue,
+  EditQueue,
+  EditStore,
+  QueueMetadata,
+  QueueName,
+  YjsSettings,
+} from "./edit-store.ts";
 import { BivaneError, createStoreError, hasErrorCode } from "./errors.ts";
+import { MemoryEditStore } from "./memory-store.ts";
+import type { PendingEdit } from "./outbox.ts";
 import { resendQueue, type ResendContext, type ResendJob } from "./resend.ts";
 import { canSendEdits } from "./subject.ts";
 
@@ -8,13 +17,13 @@ import { canSendEdits } from "./subject.ts";
 const SCAN_INTERVAL_MS = 2000;
 /** A queue that could not be sent is tried again at doubling intervals, up to this one. */
 const MAX_RETRY_INTERVAL_MS = 600_000;
-/** A store that does not answer must not prevent the next call of getToken. */
-const READ_TIMEOUT_MS = 10_000;
 export const FIRST_RETRY_INTERVAL_MS = SCAN_INTERVAL_MS;
 
 export function getNextRetryIntervalMs(intervalMs: number): number {
   return Math.min(2 * intervalMs, MAX_RETRY_INTERVAL_MS);
 }
+
+type ReportFailure = (cause: unknown) => void;
 
 /** The options of StoredEdits.resendQueues. */
 export interface ResendOptions extends Pick<ResendJob, "isBackground"> {
@@ -27,7 +36,8 @@ export interface ResendOptions extends Pick<ResendJob, "isBackground"> {
 
 /** What StoredEdits uses of its Client. */
 export interface StoredEditsContext extends ResendContext {
-  fetchSubject(documentId: string): Promise<string>;
+  subject: string;
+  fetchToken(documentId: string): Promise<string>;
   /** Returns the URLs of the nodes that the client knows. */
   listUrls(): string[];
   /** Returns the URLs of every node that the connected node knows. */
@@ -43,35 +53,90 @@ export class StoredEdits {
   private readonly jobs = new Map<string, AbortController>();
   /** When each queue of the last scan may be tried again. */
   private retries = new Map<string, { documentId: string; dueAt: number; intervalMs: number }>();
-  /** The subject of the client's last token. */
-  lastSubject?: string;
+  /**
+   * Takes the updates of a YjsProvider that `store` cannot. Other edits never go there: an application without a store
+   * submits them again itself, which would apply them twice.
+   */
+  private readonly memory = new MemoryEditStore();
 
   constructor(
-    readonly store: EditStore,
+    private readonly store: EditStore | null,
     private readonly context: StoredEditsContext,
   ) {}
+
+  /** Reports whether the edits of a session with `yjs` are stored. */
+  canStore(yjs?: YjsSettings): boolean {
+    return !!this.store || !!yjs;
+  }
+
+  createQueue({ documentId, clientId }: QueueName): EditQueue {
+    return (this.store ?? this.memory).createQueue(documentId, clientId);
+  }
+
+  /** Keeps the last `edits` of a closed queue, which the store has refused, for as long as the client exists. */
+  keepInMemory(name: QueueName, edits: PendingEdit[], metadata: QueueMetadata): void {
+    if (!metadata.yjs) return;
+    const queue = this.memory.createQueue(name.documentId, name.clientId);
+    void queue.addEdits(edits, metadata);
+    queue.release();
+  }
 
   /** Sends stored edits until `signal` aborts. Call it for each connection. */
   async sendInBackground(signal: AbortSignal): Promise<void> {
     let hasFailed = false;
-    while (!signal.aborted && this.store.listQueues) {
-      await this.scanStore(signal).catch((cause: unknown) => {
-        if (!hasFailed) this.context.reportWarning(createStoreError(cause));
-        hasFailed = true;
-      });
+    const reportFailure = (cause: unknown) => {
+      if (!hasFailed) this.context.reportWarning(createStoreError(cause));
+      hasFailed = true;
+    };
+    while (!signal.aborted) {
+      await this.scanStore(signal, reportFailure);
       await sleep(SCAN_INTERVAL_MS, signal).catch(() => {});
     }
   }
 
   /** Claims the queues of `documentId` for a session, which has priority over the background. */
-  claimQueues(documentId: string, signal: AbortSignal): Promise<ClaimedQueue[]> {
+  claimQueues(
+    documentId: string,
+    signal: AbortSignal,
+    reportFailure: ReportFailure,
+  ): Promise<ClaimedQueue[]> {
     this.jobs.get(documentId)?.abort();
     return this.runInOrder(documentId, async () =>
-      signal.aborted ? [] : this.store.claimQueues(documentId),
+      signal.aborted ? [] : this.claimAllQueues(documentId, reportFailure),
     );
   }
 
-  /** Sends `claimedQueues` in order, with tokens of their authors only, and deletes the saved ones. */
+  /** Passes each queue of the user that no session writes to `visit`, and interrupts the attempts to send them. */
+  async visitQueues(
+    documentId: string | undefined,
+    visit: (documentId: string, claimed: ClaimedQueue) => void | Promise<void>,
+  ): Promise<void> {
+    const throwFailure = (cause: unknown) => {
+      throw createStoreError(cause);
+    };
+    const busyIds = [...this.jobs.keys(), ...this.operations.keys()];
+    // A session that has just closed releases its claims in later microtasks.
+    await sleep(0);
+    const listedIds = (await this.listAllQueues(throwFailure)).map((name) => name.documentId);
+    for (const id of documentId === undefined
+      ? new Set([...busyIds, ...listedIds])
+      : [documentId]) {
+      this.jobs.get(id)?.abort();
+      await this.runInOrder(id, async () => {
+        const claimedQueues = await this.claimAllQueues(id, throwFailure);
+        try {
+          for (const claimed of claimedQueues) {
+            if (canSendEdits(this.context.subject, claimed.metadata?.subject))
+              await visit(id, claimed);
+          }
+        } finally {
+          for (const { queue } of claimedQueues) queue.release();
+        }
+      });
+    }
+  }
+
+  /** Sends `claimedQueues` in order, and deletes the saved ones. */
   async resendQueues(
     documentId: string,
     claimedQueues: ClaimedQueue[],
@@ -110,32 +175,11 @@ export class StoredEdits {
   /** Erases every user's edits of the deleted document `documentId`. */
   eraseDocument(documentId: string): Promise<void> {
     return this.runInOrder(documentId, async () => {
-      const erasures = (await this.store.claimQueues(documentId)).map(({ queue }) =>
-        queue.deleteEdits(Infinity).finally(() => queue.release()),
+      const erasures = (await this.claimAllQueues(documentId, this.reportFailure)).map(
+        ({ queue }) => queue.deleteEdits(Infinity).finally(() => queue.release()),
       );
       await Promise.all(erasures);
-    }).catch((cause: unknown) => this.context.reportWarning(createStoreError(cause)));
-  }
-
-  /** Takes note of the subject of a new token. */
-  recordSubject(subject: string): void {
-    if (subject !== (this.lastSubject ?? subject)) this.retries.clear();
-    this.lastSubject = subject;
-    this.store
-      .recordSubject?.(subject)
-      .catch((cause: unknown) => this.context.reportWarning(createStoreError(cause)));
-  }
-
-  /** Returns the subject of the client's last token, or else of the store's, or "". */
-  async readLastSubject(): Promise<string> {
-    if (this.lastSubject !== undefined) return this.lastSubject;
-    try {
-      const subject = Promise.resolve(this.store.readSubject?.() ?? "");
-      return await raceAbort(subject, AbortSignal.timeout(READ_TIMEOUT_MS));
-    } catch (cause) {
-      this.context.reportWarning(createStoreError(cause));
-      return "";
-    }
+    }).catch(this.reportFailure);
   }
 
   /** Runs `operation` after the earlier ones on `documentId`, so that they do not race for locks. */
@@ -148,8 +192,25 @@ export class StoredEdits {
     return result;
   }
 
-  private async scanStore(signal: AbortSignal): Promise<void> {
-    const queues = await this.store.listQueues!();
+  private readonly reportFailure = (cause: unknown): void =>
+    this.context.reportWarning(createStoreError(cause));
+
+  /** A failure of the store does not hide the queues in memory. */
+  private async claimAllQueues(
+    documentId: string,
+    reportFailure: ReportFailure,
+  ): Promise<ClaimedQueue[]> {
+    const stored = await this.store?.claimQueues(documentId).catch(reportFailure);
+    return [...(stored ?? []), ...(await this.memory.claimQueues(documentId))];
+  }
+
+  private async listAllQueues(reportFailure: ReportFailure): Promise<QueueName[]> {
+    const stored = await this.store?.listQueues?.().catch(reportFailure);
+    return [...(stored ?? []), ...(await this.memory.listQueues())];
+  }
+
+  private async scanStore(signal: AbortSignal, reportFailure: ReportFailure): Promise<void> {
+    const queues = await this.listAllQueues(reportFailure);
     if (signal.aborted) return;
     const previousRetries = this.retries;
     this.retries = new Map();
@@ -196,13 +257,14 @@ export class StoredEdits {
   }
 
   private async sendDocument(documentId: string, signal: AbortSignal): Promise<void> {
-    const subject = await raceAbort(this.context.fetchSubject(documentId), signal);
-    const claimedQueues = await this.store.claimQueues(documentId);
+    // Without a token, the queues stay free for another tab.
+    await raceAbort(this.context.fetchToken(documentId), signal);
+    const claimedQueues = await this.claimAllQueues(documentId, this.reportFailure);
     try {
       const ownQueues: ClaimedQueue[] = [];
       for (const claimed of claimedQueues) {
         const { metadata = {} } = claimed;
-        if (!canSendEdits(subject, metadata.subject)) {
+        if (!canSendEdits(this.context.subject, metadata.subject)) {
           // Another user's edits are erased too if the document was deleted.
           await this.fetchHistoryId(documentId, signal);
         } else if (await this.isSameCluster(documentId, metadata, signal)) {

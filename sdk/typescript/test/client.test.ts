@@ -137,16 +137,6 @@ test("create reports a document that its earlier attempt created", async () => {
   expect(await client.create("document")).toBe(false);
 });
 
-test("create works at a node that refuses creationId", async () => {
-  const node = await MockNode.start("london");
-  const error = new BivaneError("invalid_request", "this node does not know field 2 of Create");
-  node.answerMessage = ({ request }) => {
-    const outcome = request?.create?.creationId ? { error } : { created: true };
-    return [{ response: { ...EMPTY_RESPONSE, ...outcome } }];
-  };
-  expect(await createClient({ sites: [node.describeSite()] }).create("document")).toBe(true);
-});
-
 test("creates a document with a generated ID", async () => {
   const node = await MockNode.start("london");
   node.answerMessage = ({ request }) => {
@@ -162,7 +152,9 @@ test("creates a document with a generated ID", async () => {
 
 test("refuses a token or a site name that is too large to send", async () => {
   const oversized = "x".repeat(100_000);
-  const session = createClient({ sites: [], getToken: () => oversized }).open("document");
+  const session = createClient({ sites: [], getToken: () => oversized, subject: "" }).open(
+    "document",
+  );
   await expect(session.waitSynced()).rejects.toHaveProperty("code", "token_invalid");
   await expect(createClient({ sites: [] }).move("document", oversized)).rejects.toThrow(
     "site must be",
@@ -193,9 +185,9 @@ test("a signal aborts a request", async () => {
 
 test("getToken ends a session by throwing a terminal error", async () => {
   const getToken = () => Promise.reject(new BivaneError("permission_denied", "access was revoked"));
-  await expect(createClient({ sites: [], getToken }).open("document").waitSynced()).rejects.toThrow(
-    "access was revoked",
-  );
+  await expect(
+    createClient({ sites: [], getToken, subject: "" }).open("document").waitSynced(),
+  ).rejects.toThrow("access was revoked");
 });
 
 test("every listener receives states in order when one of them submits an edit", () => {

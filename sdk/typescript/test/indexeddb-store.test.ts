@@ -225,3 +225,36 @@ test("a client warns of edits whose cluster it cannot identify", async () => {
   await expect.poll(() => listWarnings(page)).toContain("other_cluster");
   expect(await readTexts()).toEqual([]);
 });
+
+test("a connection that the browser has ended without an event is opened again", async () => {
+  const page = await openPage();
+  await openSession(page, ["first"]);
+  await expect.poll(() => countBatches(page)).toBe(1);
+  await page.evaluate(() => {
+    const { transaction } = IDBDatabase.prototype; // eslint-disable-line @typescript-eslint/unbound-method
+    IDBDatabase.prototype.transaction = function (...parameters) {
+      IDBDatabase.prototype.transaction = transaction;
+      this.close();
+      return transaction.apply(this, parameters);
+    };
+    window.session.submit(new TextEncoder().encode("second"));
+    return new Promise((resolve) => setTimeout(resolve, 100));
+  });
+  await expect.poll(() => countBatches(page)).toBe(2);
+  expect(await listWarnings(page)).toEqual([]);
+});
+
+test("pending edits are stored again after the site's data is cleared", async () => {
+  const page = await openPage();
+  await openSession(page, ["first"]);
+  await expect.poll(() => countBatches(page)).toBe(1);
+  const debugSession = await page.context().newCDPSession(page);
+  const { origin } = new URL(page.url());
+  await debugSession.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
+  await page.evaluate(() => window.session.submit(new TextEncoder().encode("second")));
+  await expect.poll(() => page.evaluate(async () => (await indexedDB.databases()).length)).toBe(1);
+  await expect.poll(() => countBatches(page)).toBe(2);
+  await page.close();
+  await connectPage(await openPage());
+  await expect.poll(() => readTexts().catch(() => [])).toEqual(["first", "second"]);
+});

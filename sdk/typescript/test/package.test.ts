@@ -37,7 +37,7 @@ beforeAll(async () => {
   const blocks = [
     // The first block packs the library and starts the cluster.
     ...(await readBlocks("getting-started")).slice(1),
-    ...(await readBlocks("authentication")),
+    ...(await readBlocks("authentication")).filter(([, language]) => language !== "js"),
     ...(await Promise.all(["yjs", "typescript", "backends", "migration"].map(readBlocks)))
       .flat()
       // A complete example starts with its file name.

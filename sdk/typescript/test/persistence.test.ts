@@ -120,13 +120,18 @@ test("an edit stays with its user if the next one gets a token before getToken f
   const createToken = (sub: string) =>
     `e30.${Buffer.from(JSON.stringify({ sub })).toString("base64url")}.`;
   let token: string | Promise<string> = createToken("alice");
-  const client = createClient({ sites: document.sites, store, getToken: () => token });
+  const client = createClient({
+    sites: document.sites,
+    store,
+    getToken: () => token,
+    subject: "alice",
+  });
   await client.open("earlier").waitSynced();
   const failure = new Deferred<string>();
   token = failure.promise;
   const result = client.open(DOCUMENT_ID).append(Buffer.from("draft"));
   token = createToken("bob");
-  await client.open("later").waitSynced();
+  await expect(client.open("later").waitSynced()).rejects.toThrow("another subject");
   failure.reject(new Error("injected"));
   await expect(result).rejects.toHaveProperty("code", "permission_denied");
   await expect.poll(() => store.queues[1]!.metadata?.subject).toBe("alice");

@@ -10,35 +10,38 @@ import { countBatches, useBrowserProfile } from "./store-fixtures.ts";
 
 const { getDocumentId, openPage, openSession, saveSession, readTexts } = useBrowserProfile();
 
-test.each(["4039bb0", "6312968"])("the browser store of %s opens whole", async (release) => {
-  const [logId, textId] = [`${getDocumentId()}/log`, `${getDocumentId()}/text`];
-  const path = join(import.meta.dirname, "testdata", `browser-store-${release}.json`);
-  const fixture = (await readFile(path, "utf8")).replace(
-    /(?<=")(log|text)(?=\\?")/g,
-    `${getDocumentId()}/$1`,
-  );
-  const page = await openPage();
-  await page.evaluate(async (json) => {
-    const { records, items } = JSON.parse(json, (name, value: number[]) =>
-      name === "data" ? Uint8Array.from(value) : value,
-    ) as { records: [IDBValidKey, unknown][]; items: Record<string, string> };
-    const transaction = (await app.openDatabase()).transaction("edits", "readwrite");
-    for (const [key, value] of records) transaction.objectStore("edits").put(value, key);
-    await new Promise((resolve) => (transaction.oncomplete = resolve));
-    Object.assign(localStorage, items);
-  }, fixture);
+test.each(["4039bb0", "6312968", "990357c9"])(
+  "the browser store of %s opens whole",
+  async (release) => {
+    const [logId, textId] = [`${getDocumentId()}/log`, `${getDocumentId()}/text`];
+    const path = join(import.meta.dirname, "testdata", `browser-store-${release}.json`);
+    const fixture = (await readFile(path, "utf8")).replace(
+      /(?<=")(log|text)(?=\\?")/g,
+      `${getDocumentId()}/$1`,
+    );
+    const page = await openPage();
+    await page.evaluate(async (json) => {
+      const { records, items } = JSON.parse(json, (name, value: number[]) =>
+        name === "data" ? Uint8Array.from(value) : value,
+      ) as { records: [IDBValidKey, unknown][]; items: Record<string, string> };
+      const transaction = (await app.openDatabase()).transaction("edits", "readwrite");
+      for (const [key, value] of records) transaction.objectStore("edits").put(value, key);
+      await new Promise((resolve) => (transaction.oncomplete = resolve));
+      Object.assign(localStorage, items);
+    }, fixture);
 
-  await openSession(page, [], logId);
-  await page.evaluate((id) => app.openDocument(id), textId);
-  await saveSession(page);
-  await page.evaluate(() => app.provider.waitSaved());
-  expect(await readTexts(logId)).toEqual(["one ", "two ", "three ", "four"]);
-  await expect.poll(() => countBatches(page)).toBe(0);
-  expect(await page.evaluate(() => localStorage.length)).toBe(0);
-  await page.evaluate((id) => app.openDocument(id), textId);
-  await page.evaluate(() => app.provider.waitSynced());
-  expect(await page.evaluate(() => app.text.toJSON())).toBe("one two three four");
-});
+    await openSession(page, [], logId);
+    await page.evaluate((id) => app.openDocument(id), textId);
+    await saveSession(page);
+    await page.evaluate(() => app.provider.waitSaved());
+    expect(await readTexts(logId)).toEqual(["one ", "two ", "three ", "four"]);
+    await expect.poll(() => countBatches(page)).toBe(0);
+    expect(await page.evaluate(() => localStorage.length)).toBe(0);
+    await page.evaluate((id) => app.openDocument(id), textId);
+    await page.evaluate(() => app.provider.waitSynced());
+    expect(await page.evaluate(() => app.text.toJSON())).toBe("one two three four");
+  },
+);
 
 test("a tab with a released library finds none of the current queues", async () => {
   const page = await openPage();

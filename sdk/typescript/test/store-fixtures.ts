@@ -26,14 +26,18 @@ export function useBrowserProfile() {
     documentId = randomUUID();
   });
 
-  /** Gives `page` an offline client. */
+  /** Gives `page` an offline client of `user`. With null, it is Alice's, and its getToken fails. */
   const startClient = async (
     page: Page,
     user: string | null = "alice",
     options?: ClientOptions,
   ) => {
     await signIn(page, user);
-    await page.evaluate((overrides) => app.createClient({ sites: [], ...overrides }), options);
+    const subject = options?.subject ?? user ?? "alice";
+    await page.evaluate((overrides) => app.createClient({ sites: [], ...overrides }), {
+      ...options,
+      subject,
+    });
   };
 
   const openPage = async (user: string | null = "alice", options?: ClientOptions) => {
@@ -66,6 +70,7 @@ export function useBrowserProfile() {
     const client = createClient({
       sites: selectSite(getCluster()),
       getToken: () => signUserToken("reader"),
+      subject: "reader",
     });
     await client.create(id);
     const { edits } = await client.readAll(id).finally(() => client.close());

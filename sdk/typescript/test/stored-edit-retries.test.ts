@@ -14,15 +14,15 @@ test.each([
     controller.abort();
     vi.useRealTimers();
   });
-  const fetchSubject = vi.fn().mockRejectedValue(new BivaneError(code, "no token"));
+  const fetchToken = vi.fn().mockRejectedValue(new BivaneError(code, "no token"));
   const store: Partial<EditStore> = {
     listQueues: () => Promise.resolve([{ documentId: "notes", clientId: "client" }]),
   };
-  const context: Partial<StoredEditsContext> = { fetchSubject, reportWarning: () => {} };
+  const context: Partial<StoredEditsContext> = { fetchToken, reportWarning: () => {} };
   const storedEdits = new StoredEdits(store as EditStore, context as StoredEditsContext);
   void storedEdits.sendInBackground(controller.signal);
   await vi.advanceTimersByTimeAsync(70_000);
-  expect(fetchSubject).toHaveBeenCalledTimes(expectedCount);
+  expect(fetchToken).toHaveBeenCalledTimes(expectedCount);
 });
 
 /** Each attempt is refused after `durationMs`. With `hidesQueue`, the store omits the queue meanwhile, like a claimed one. */
@@ -36,7 +36,7 @@ function createSlowAttempts(durationMs: number, hidesQueue: boolean) {
     listQueues: () => Promise.resolve(isHidden ? [] : [{ documentId: "notes", clientId: "a" }]),
   };
   const context: Partial<StoredEditsContext> = {
-    async fetchSubject() {
+    async fetchToken() {
       attemptTimes.push(performance.now() - createdAt);
       isHidden = hidesQueue;
       await new Promise((resolve) => setTimeout(resolve, durationMs));

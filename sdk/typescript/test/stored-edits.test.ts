@@ -32,7 +32,10 @@ async function openPage(user: string | null = "alice", options?: ClientOptions):
   const page = await context.newPage();
   await page.goto(pageUrl);
   await signIn(page, user);
-  await page.evaluate((overrides) => app.createClient({ sites: [], ...overrides }), options);
+  await page.evaluate((overrides) => app.createClient({ sites: [], ...overrides }), {
+    ...options,
+    subject: options?.subject ?? user ?? "alice",
+  });
   return page;
 }
 

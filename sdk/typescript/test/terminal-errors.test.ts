@@ -67,7 +67,9 @@ test("a terminal error of getToken at a refresh ends the session", async () => {
     .fn()
     .mockResolvedValueOnce("first")
     .mockRejectedValue(createError("signed_out"));
-  const session = createClient({ sites: [node.describeSite()], getToken }).open("notes");
+  const session = createClient({ sites: [node.describeSite()], getToken, subject: "" }).open(
+    "notes",
+  );
   await expect.poll(() => session.state.error?.code).toBe("signed_out");
 });
 
@@ -83,7 +85,7 @@ async function listImmediateCodes(calls: Promise<unknown>[], closeClient: () => 
 test("close ends the sessions and requests that wait for getToken", async () => {
   const token = new Deferred<string>();
   onTestFinished(() => token.resolve("late"));
-  const client = createClient({ sites: [], getToken: () => token.promise });
+  const client = createClient({ sites: [], getToken: () => token.promise, subject: "" });
   const calls = [client.open("notes").waitSynced(), client.read("notes")];
   expect(await listImmediateCodes(calls, () => client.close())).toEqual(["closed", "closed"]);
 });

@@ -78,9 +78,23 @@ test("sessions and requests leave a node that calls an unexpired token expired",
   );
   const options = {
     sites: [skewed.describeSite(), healthy.describeSite()],
+    subject: "",
     getToken: () => `e30.${claims}.`,
   };
   await createClient(options).open("document").waitSynced();
   expect(await createClient(options).create("document")).toBe(false);
   expect(skewed.opens).not.toEqual([]);
+});
+
+test("a silent connection ends although no other node answers", async () => {
+  const node = await MockNode.start("london");
+  const client = createClient({ sites: [node.describeSite()] });
+  const session = client.open("document");
+  await session.waitSynced();
+  for (const socket of node.server.clients) socket.pause();
+  node.server.close();
+  session.submit(new Uint8Array(1));
+  const reason = await new Promise((resolve) => client.on("disconnect", resolve));
+  expect(reason).toHaveProperty("code", "node_silent");
+  expect(session.state.isSynced).toBe(false);
 });

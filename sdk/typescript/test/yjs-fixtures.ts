@@ -20,6 +20,7 @@ export function useYjsDocument(getCluster: () => DevCluster) {
   const createAdminClient = (site = "paris") =>
     createClient({
       sites: selectSite(getCluster(), tokenSite ?? site),
+      subject: "",
       getToken: tokenSite ? () => signToken({ prefix: "", permissions: ["admin"] }) : undefined,
     });
 

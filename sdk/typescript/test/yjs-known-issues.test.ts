@@ -1,7 +1,7 @@
 /** Open bugs of stored Yjs updates. The README's known issues describe them. */
 import { beforeEach, describe, expect, test } from "vitest";
 import * as Y from "yjs";
-import type { ClaimedQueue, EditStore } from "../src/index.ts";
+import { MemoryEditStore } from "../src/memory-store.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
@@ -109,23 +109,14 @@ const insertText = (page: Y.Doc) => page.getText().insert(0, "typed");
 describe("an earlier instance of a subdocument has stored an invalid value", () => {
   beforeEach(async () => {
     const pageId = `${getDocumentId()}/page`;
-    const written: Omit<ClaimedQueue, "queue">[] = [];
-    const store: EditStore = {
-      claimQueues: () => Promise.resolve([]),
-      createQueue: (documentId, clientId) => ({
-        addEdits: (edits, metadata) => {
-          if (documentId === pageId) written.push({ clientId, edits, metadata });
-          return Promise.resolve();
-        },
-        deleteEdits: () => Promise.resolve(),
-        release() {},
-      }),
-    };
+    const store = new MemoryEditStore();
     const doc = new Y.Doc();
     new YjsProvider(createClient({ sites: [], store }), getDocumentId(), doc);
     const nested: unknown = JSON.parse("[".repeat(600) + "]".repeat(600));
     await changeInstances(doc, [(page) => page.getMap("map").set("key", nested), insertText]);
     doc.destroy();
+    await new Promise(setImmediate);
+    const written = await store.claimQueues(pageId);
     expect(written).toHaveLength(2);
     const nextStore = new FixedStore(pageId, []).enableBackgroundSending();
     let releaseCount = 0;
@@ -150,9 +141,8 @@ describe("a subdocument is edited and reloaded many times offline", () => {
     await changeInstances(doc, Array<typeof insertText>(editCount).fill(insertText));
     ({ pendingCount } = provider.state);
   });
-  test.fails("the provider holds few copies of each update", () =>
-    expect(pendingCount).toBeLessThan(3 * editCount),
-  );
+  test("the provider holds few copies of each update", () =>
+    expect(pendingCount).toBeLessThan(3 * editCount));
 });
 
 describe.each([
@@ -161,10 +151,10 @@ describe.each([
 ])("a provider %s reconnects after it has unloaded an unsaved subdocument", (_name, hasStore) => {
   let isSaved: boolean;
   beforeEach(async () => {
-    const [doc, store] = [new Y.Doc(), hasStore ? new FixedStore(getDocumentId(), []) : null];
+    const [doc, store] = [new Y.Doc(), hasStore ? new MemoryEditStore() : null];
     const getToken = (id: string) =>
       id === getDocumentId() ? "" : Promise.reject(new Error("unavailable"));
-    const client = createClient({ sites: selectSite(getCluster()), store, getToken });
+    const client = createClient({ sites: selectSite(getCluster()), store, getToken, subject: "" });
     const provider = new YjsProvider(client, getDocumentId(), doc);
     await changeInstances(doc, [insertText]);
     const reconnect = ({ status }: { status: string }) => {
@@ -179,5 +169,5 @@ describe.each([
     ({ isSaved } = provider.state);
     doc.destroy();
   });
-  test.fails("its edit counts as unsaved", () => expect(isSaved).toBe(false));
+  test("its edit counts as unsaved", () => expect(isSaved).toBe(false));
 });

@@ -2,7 +2,8 @@
 import { expect, onTestFinished, test } from "vitest";
 import * as Y from "yjs";
 import { Deferred } from "../src/async.ts";
-import { BivaneError, type ClientOptions, type EditStore } from "../src/index.ts";
+import { BivaneError, type ClientOptions } from "../src/index.ts";
+import { MemoryEditStore } from "../src/memory-store.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { signToken } from "../../../web/testing/token-server.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
@@ -27,9 +28,10 @@ async function openParent(
   getChildToken: () => string | Promise<string>,
   store?: ClientOptions["store"],
   rootToken = "",
+  subject = "",
 ) {
   const getToken = (id: string) => (id === getDocumentId() ? rootToken : getChildToken());
-  const client = createClient({ sites: selectSite(getCluster()), getToken, store });
+  const client = createClient({ sites: selectSite(getCluster()), getToken, store, subject });
   const doc = new Y.Doc();
   onTestFinished(() => doc.destroy());
   const provider = new YjsProvider(client, getDocumentId(), doc);
@@ -191,14 +193,17 @@ test.each(["a move in one transaction", "a move of the instance"])(
 );
 
 test("reloading a subdocument offline neither stores its saved content nor keeps its sessions", async () => {
-  const store = new FixedStore(getDocumentId(), []);
+  const store = new MemoryEditStore();
+  const createQueue = store.createQueue.bind(store);
   let storedBytes = 0;
-  const queue = store.createQueue();
-  queue.addEdits = (edits) => {
-    for (const { data } of edits) storedBytes += data.length;
-    return Promise.resolve();
+  store.createQueue = (...name) => {
+    const queue = createQueue(...name);
+    const addEdits: typeof queue.addEdits = (edits, metadata) => {
+      for (const { data } of edits) storedBytes += data.length;
+      return queue.addEdits(edits, metadata);
+    };
+    return { ...queue, addEdits };
   };
-  store.createQueue = () => queue;
   const { client, doc, provider } = await openParent(() => "", store);
   addChild(doc).getText("saved").insert(0, "a".repeat(100_000));
   await provider.waitSaved();
@@ -211,19 +216,23 @@ test("reloading a subdocument offline neither stores its saved content nor keeps
     await new Promise(setImmediate);
   }
   getChild(doc).getText("other").insert(0, "y");
-  // The first instance has "x", and the last has both edits.
-  expect(provider.state.pendingCount).toBe(3);
+  expect(provider.state.pendingCount).toBe(2);
   client.setSites(selectSite(getCluster()));
   await provider.waitSaved();
   expect(storedBytes).toBeLessThan(1000);
   expect(await readChildText()).toBe("x");
 });
 
-test("the next user does not see the changes of a subdocument that never had a token", async () => {
+test("the changes of a subdocument that never had a token are not sent with the next user's", async () => {
   const signUserToken = (sub: string) => signToken({ sub, prefix: "", permissions: ["admin"] });
   let nextToken = "";
   const rootToken = await signUserToken("first");
-  const { doc, provider } = await openParent(() => nextToken || denyAccess(), undefined, rootToken);
+  const { doc, provider } = await openParent(
+    () => nextToken || denyAccess(),
+    undefined,
+    rootToken,
+    "first",
+  );
   addChild(doc).getText().insert(0, "draft");
   await expect(provider.waitSaved()).rejects.toMatchObject({ code: "permission_denied" });
   getChild(doc).destroy();
@@ -232,7 +241,8 @@ test("the next user does not see the changes of a subdocument that never had a t
   provider.on("warning", ({ code }) => codes.push(code));
   getChild(doc).load();
   await expect.poll(() => codes).toContain("permission_denied");
-  expect(getChild(doc).getText().toJSON()).toBe("");
+  expect(provider.state).toMatchObject({ isSaved: false, error: { code: "permission_denied" } });
+  expect(await readChildText()).toBe("");
 });
 
 test("a refused subdocument is an error once its store shows edits", async () => {
@@ -293,23 +303,20 @@ test("another user's stored edits make a refused subdocument no error", async ()
 });
 
 test("a reloaded subdocument's stored queue names the one that it continues", async () => {
-  const store: EditStore = new FixedStore(getDocumentId(), []);
+  const store = new MemoryEditStore();
   const { client, doc, provider } = await openParent(() => "", store);
-  const adoptedIdsByQueue = new Map<string, string[] | undefined>();
-  const queue = store.createQueue("", "");
-  store.createQueue = (_, clientId) => ({
-    ...queue,
-    addEdits: (_edits, { adoptedClientIds }) =>
-      Promise.resolve(void adoptedIdsByQueue.set(clientId, adoptedClientIds)),
-  });
   client.setSites([]);
   addChild(doc).getText().insert(0, "first");
   getChild(doc).destroy();
   getChild(doc).getText().insert(0, "second");
   await new Promise(setImmediate);
-  const [firstId] = adoptedIdsByQueue.keys();
-  expect([...adoptedIdsByQueue.values()]).toEqual([[], [firstId]]);
   provider.destroy();
+  await new Promise(setImmediate);
+  const queues = await store.claimQueues(`${getDocumentId()}/child`);
+  expect(queues.map(({ metadata }) => metadata?.adoptedClientIds)).toEqual([
+    [],
+    [queues[0]!.clientId],
+  ]);
 });
 
 test("a moved subdocument stores its edits with the earlier instance's author", async () => {
@@ -317,7 +324,7 @@ test("a moved subdocument stores its edits with the earlier instance's author", 
   const token = await signToken({ sub: "first", prefix: "", permissions: ["admin"] });
   let isOnline = true;
   const getToken = () => (isOnline ? token : Promise.reject(new Error("offline")));
-  const { client, doc, provider } = await openParent(getToken, store);
+  const { client, doc, provider } = await openParent(getToken, store, "", "first");
   const child = addChild(doc);
   await provider.waitSynced();
   isOnline = false;

@@ -190,3 +190,18 @@ test("a value that cannot be compared ends the session and hides no received edi
   expect(provider.state.error?.code).toBe("invalid_yjs_document");
   expect(provider.state.isSaved).toBe(false);
 });
+
+test.each(["the Y.Doc", "a subdocument"])(
+  "a change of %s after destroy is unsaved",
+  async (target) => {
+    const { provider, doc } = openEditor();
+    const subdoc = doc.getMap<Y.Doc>("pages").set("page", new Y.Doc());
+    await provider.waitSynced();
+    await provider.waitSaved();
+    provider.destroy();
+    expect(provider.state.isSaved).toBe(true);
+    (target === "the Y.Doc" ? doc : subdoc).getText().insert(0, "late");
+    expect(provider.state.isSaved).toBe(false);
+    await expect(provider.waitSaved()).rejects.toMatchObject({ code: "closed" });
+  },
+);

@@ -1,10 +1,10 @@
-/** A provider passes to a second user while a subdocument has an unsaved draft of the first. */
-import { beforeEach, describe, expect, onTestFinished, test } from "vitest";
+/** A second user signs in while a subdocument has an unsaved draft of the first. */
+import { describe, expect, onTestFinished, test } from "vitest";
 import * as Y from "yjs";
 import { signToken } from "../../../web/testing/token-server.ts";
 import type { EditStore, QueueMetadata } from "../src/index.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
-import { createClient, useCluster } from "./fixtures.ts";
+import { createClient, selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
 
 const getCluster = useCluster();
@@ -48,7 +48,12 @@ async function openDraft(hasStore = true) {
   const account: { user?: string } = { user: "first" };
   const getToken = () => tokens[account.user!] ?? Promise.reject(new Error("offline"));
   const [store, doc] = [new RecordingStore(), new Y.Doc()];
-  const client = createClient({ sites: [], getToken, store: hasStore ? store : null });
+  const client = createClient({
+    sites: [],
+    getToken,
+    subject: "first",
+    store: hasStore ? store : null,
+  });
   onTestFinished(() => doc.destroy());
   const provider = new YjsProvider(client, getDocumentId(), doc);
   const pages = doc.getMap<Y.Doc>("pages");
@@ -84,7 +89,7 @@ describe.each(["reloaded", "moved"])("a %s subdocument", (mode) => {
 });
 
 test("an unloaded instance that outlasts disconnect refuses the next user's token", async () => {
-  const { account, provider, pages } = await openDraft(false);
+  const { account, client, provider, pages } = await openDraft(false);
   account.user = undefined;
   const page = pages.set("other", new Y.Doc());
   page.getText().insert(0, "typed");
@@ -93,34 +98,26 @@ test("an unloaded instance that outlasts disconnect refuses the next user's toke
   account.user = "second";
   provider.connect();
   await expect.poll(() => provider.state.error?.code).toBe("permission_denied");
+  account.user = "first";
   provider.disconnect();
   provider.connect();
-  expect(provider.state.error).toBeUndefined();
+  client.setSites(selectSite(getCluster()));
+  await expect.poll(() => provider.state.isSaved).toBe(true);
+  expect((await client.readAll(`${getDocumentId()}/${page.guid}`)).seq).toBeGreaterThan(0);
 });
 
-// journal/bugs/subdocument-edit-has-previous-author.md
-describe("the next user types in a reloaded subdocument", () => {
-  let authors: unknown;
-  beforeEach(async () => {
-    const { account, store, replacePage } = await openDraft();
+test.each(["reloads", "moves"])(
+  "the provider ends when the next user %s an instance that has a draft",
+  async (action) => {
+    const { account, store, provider, pages, replacePage } = await openDraft();
     account.user = "second";
-    replacePage().insert(0, "typed");
-    await waitForTask();
-    authors = store.listAuthors("typed");
-  });
-  test.fails("that user is the author", () => expect(authors).toEqual(["second"]));
-});
-
-describe("the next user moves an instance that has a draft", () => {
-  let authors: unknown;
-  beforeEach(async () => {
-    const { account, store, pages } = await openDraft();
-    account.user = "second";
-    const page = pages.get("page")!;
-    pages.delete("page");
-    pages.set("moved", page);
-    await waitForTask();
-    authors = store.listAuthors("draft");
-  });
-  test.fails("the draft keeps its author", () => expect(authors).toEqual(["first"]));
-});
+    if (action === "reloads") replacePage();
+    else {
+      const page = pages.get("page")!;
+      pages.delete("page");
+      pages.set("moved", page);
+    }
+    await expect(provider.waitSaved()).rejects.toMatchObject({ code: "permission_denied" });
+    expect(store.listAuthors("draft")).toEqual(["first"]);
+  },
+);

@@ -1,13 +1,16 @@
 /** Seeded sequences of loads, unloads, moves and edits of nested subdocuments. */
 import * as prng from "lib0/prng";
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import * as Y from "yjs";
+import { sleep } from "../src/async.ts";
+import type { EditStore } from "../src/index.ts";
+import { MemoryEditStore } from "../src/memory-store.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
-import { selectSite, useCluster } from "./fixtures.ts";
+import { createClient, selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
 
 const getCluster = useCluster();
-const { getDocumentId, openEditor } = useYjsDocument(getCluster);
+const { getDocumentId } = useYjsDocument(getCluster);
 
 const SEEDS = Array.from({ length: 20 }, (_, index) => index + 1);
 const STEP_COUNT = 30;
@@ -37,10 +40,33 @@ test.each(SEEDS)("that also holds across disconnect and connect, seed %i", (seed
   runSequence(seed, true),
 );
 
-async function runSequence(seed: number, hasReconnects: boolean): Promise<void> {
+test.each(SEEDS)("that also holds with a failing store and a changing network, seed %i", (seed) =>
+  runSequence(seed, true, true),
+);
+
+/** Returns a store whose writes fail while `isFailing` returns true, and take a task. */
+function createUnreliableStore(isFailing: () => boolean): EditStore {
+  const store = new MemoryEditStore();
+  const createQueue = store.createQueue.bind(store);
+  store.createQueue = (...name) => {
+    const queue = createQueue(...name);
+    const addEdits: typeof queue.addEdits = async (...parameters) => {
+      await new Promise(setImmediate);
+      if (isFailing()) throw new Error("injected");
+      return queue.addEdits(...parameters);
+    };
+    return { ...queue, addEdits };
+  };
+  return store;
+}
+
+async function runSequence(seed: number, hasReconnects: boolean, hasFaults = false): Promise<void> {
   const random = prng.create(seed);
-  const { client, doc: root, provider } = openEditor();
-  client.setSites([]);
+  let isStoreFailing = false;
+  const store = hasFaults ? createUnreliableStore(() => isStoreFailing) : null;
+  const [client, root] = [createClient({ sites: [], store }), new Y.Doc()];
+  const provider = new YjsProvider(client, getDocumentId(), root);
+  onTestFinished(() => root.destroy());
   const expectedKeysByGuid: Record<string, string[]> = {};
   let nameCount = 0;
   const createName = () => `n${nameCount++}`;
@@ -83,11 +109,17 @@ async function runSequence(seed: number, hasReconnects: boolean): Promise<void> 
       provider.disconnect();
       provider.connect();
     });
+  if (hasFaults)
+    actions.push(
+      () => (isStoreFailing = !isStoreFailing),
+      () => client.setSites(prng.bool(random) ? selectSite(getCluster()) : []),
+    );
   addPage(root);
   addPage(root);
   for (let step = 0; step < STEP_COUNT; step++) {
     prng.oneOf(random, actions)(prng.oneOf(random, listEntries(root)));
     if (prng.bool(random)) await new Promise(setImmediate);
+    if (hasFaults && prng.int32(random, 0, 4) === 0) await sleep(prng.int32(random, 1, 60));
   }
   client.setSites(selectSite(getCluster()));
   await expect.poll(() => provider.state.refusal ?? provider.state.isSaved).toBe(true);

@@ -263,7 +263,11 @@ describe("with tokens", () => {
   function connectUser(getSubject: () => string) {
     const claims = { document: getDocumentId(), permissions: ["write"] };
     const getToken = () => signToken({ ...claims, sub: getSubject() }, "2s");
-    return createClient({ sites: selectSite(getCluster(), "amsterdam"), getToken });
+    return createClient({
+      sites: selectSite(getCluster(), "amsterdam"),
+      getToken,
+      subject: getSubject(),
+    });
   }
 
   test("one user cannot set the awareness of another", async () => {

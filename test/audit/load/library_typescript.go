@@ -21,7 +21,7 @@ type typeScriptLibrary struct {
 func openTypeScriptLibrary(user *libraryUser) (library, error) {
 	command := exec.Command(user.TypeScriptCommand[0], user.TypeScriptCommand[1:]...)
 	options, encodeErr := json.Marshal(map[string]any{
-		"urls": user.seedURLs, "documentId": user.document, "clientId": user.clientID, "readOnly": user.isViewer, "tokenFile": user.TokenFile,
+		"urls": user.seedURLs, "documentId": user.document, "clientId": user.clientID, "readOnly": user.isViewer, "tokenFile": user.TokenFile, "subject": user.subject,
 	})
 	command.Args, command.Stderr = append(command.Args, string(options)), os.Stderr
 	input, inputErr := command.StdinPipe()

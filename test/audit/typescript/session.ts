@@ -9,6 +9,8 @@ export interface Options {
   clientId: string;
   readOnly: boolean;
   tokenFile: string;
+  /** The "sub" of that token. */
+  subject: string;
 }
 
 /** What a session needs from its driver's process. */
@@ -20,9 +22,9 @@ export interface Host {
 
 /** Opens the session. Its edits are in base64. */
 export function openSession(options: Options, host: Host) {
-  const { urls, documentId, clientId, readOnly, tokenFile } = options;
+  const { urls, documentId, clientId, readOnly, tokenFile, subject } = options;
   const writeEvent = (event: object) => host.writeLine(JSON.stringify(event));
-  const client = new Client(tokenFile ? { urls, getToken: host.readToken } : { urls });
+  const client = new Client(tokenFile ? { urls, getToken: host.readToken, subject } : { urls });
   const session = client.open(documentId, { clientId, readOnly });
   session.on("open", ({ seq, epoch, owner }) => writeEvent({ kind: "open", seq, epoch, owner }));
   session.on("error", (error) => writeEvent({ kind: "closed", error: { detail: String(error) } }));

@@ -13,8 +13,6 @@ import {
 export interface QueuedUpdate extends Update {
   /** A local transaction has just created it, so the document has no part of it. */
   isNew: boolean;
-  /** It belongs to the queue of an earlier session. */
-  isRestored?: true;
   /** Called when the document has this update and every earlier one. */
   handleSaved?: () => void;
 }
@@ -46,15 +44,6 @@ export class ChangeTracker {
 
   get isSaved(): boolean {
     return this.queue.size === 0 && this.unqueued.isEmpty;
-  }
-
-  /** Some unsaved changes are in no queue of an earlier session. */
-  get hasOwnChanges(): boolean {
-    return !this.unqueued.isEmpty || this.listOwnUpdates().length > 0;
-  }
-
-  listOwnUpdates(): QueuedUpdate[] {
-    return [...this.queue.values()].filter(({ isRestored }) => !isRestored);
   }
 
   /** Returns the queued update with `index`, which counts from 0, unless it is saved. */
@@ -139,8 +128,7 @@ export class ChangeTracker {
 
   /** Queues at least one update from the local store, which the Y.Doc has integrated. */
   queueRestoredUpdates(updates: Update[], handleSaved?: () => void): void {
-    for (const { data, changes } of updates)
-      this.addUpdate({ data, changes, isNew: false, isRestored: true });
+    for (const { data, changes } of updates) this.addUpdate({ data, changes, isNew: false });
     this.queue.get(this.queuedCount - 1)!.handleSaved = handleSaved;
   }
 

@@ -37,8 +37,6 @@ export interface SyncContext {
   readOnly: boolean;
   /** The origin of the transactions that apply stored updates. */
   origin: unknown;
-  /** The only user whose tokens the session takes. Default: that of the client. */
-  subject?: string;
   reportWarning: (error: BivaneError) => void;
 }
 
@@ -69,7 +67,7 @@ export class DocumentSync {
     /** The Y.Doc has had local changes without a DocumentSync. Its content does not show deletions. */
     hasLocalChanges = false,
   ) {
-    const { client, readOnly, subject, reportWarning } = context;
+    const { client, readOnly, reportWarning } = context;
     const yjs = (this.yjsOptions = { keepDeleted: !doc.gc });
     const source = {
       adoptEdits: (restored: RestoredEdits, metadata?: QueueMetadata) =>
@@ -78,8 +76,7 @@ export class DocumentSync {
       handleStoreRead: this.scheduleRelease,
       handleRestart: (reason: BivaneError) => this.handleRestart(reason),
     };
-    const overrides = { yjs, source, ...(subject && { subject }) };
-    const session = (this.session = client.openSession(documentId, { readOnly }, overrides));
+    const session = (this.session = client.openSession(documentId, { readOnly }, { yjs, source }));
     this.tracker = new ChangeTracker(doc, session.persistence);
     this.detector = new ConflictDetector(doc, documentId);
     this.restored = new RestoredUpdates(doc, this.tracker, this.detector, reportWarning);
@@ -90,12 +87,11 @@ export class DocumentSync {
     );
     this.sender = new UpdateSender(doc, session, this.tracker, {
       uploadUpdate: (data, signal) => {
-        const { historyId, clientId, subject: author } = session;
+        const { historyId, clientId } = session;
         return client.uploadYjsUpdate(documentId, data, {
           ...yjs,
           historyId,
           clientId,
-          author,
           signal,
         });
       },
@@ -165,22 +161,11 @@ export class DocumentSync {
     return this.session.state.isSynced && !this.session.persistence?.isBlocking;
   }
 
-  /** See ChangeTracker.hasOwnChanges. */
-  get hasOwnChanges(): boolean {
-    return this.tracker.hasOwnChanges || !!this.detector.conflict || this.hasUnreportedChanges;
-  }
-
-  /** Takes the unsaved updates of `previous` as it takes a stored queue, and resolves when they are saved. */
-  async inheritUpdates(previous: DocumentSync): Promise<void> {
-    const { tracker, session, doc } = previous;
-    previous.queueFinalChanges();
-    const updates = tracker.listOwnUpdates().flatMap(({ data }) => parseUpdate(data) ?? []);
-    if (updates.length === 0) return;
-    const metadata = { historyId: session.historyId || undefined, yjsClientId: doc.clientID };
-    if (session.persistence)
-      this.session.persistence?.recordAdoption(session.persistence.name.clientId);
-    this.scheduleRelease();
-    await this.restored.addQueue(session.clientId, updates, metadata);
+  /** Stores every unsaved change, whatever its origin, for a Y.Doc that no later DocumentSync will read. */
+  storeAllChanges(): void {
+    this.recordAllChanges();
+    this.queueChanges();
+    this.newChanges = undefined;
   }
 
   destroy(): void {

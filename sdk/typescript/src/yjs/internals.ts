@@ -50,6 +50,16 @@ export class TextCursor {
   }
 }
 
+/** Returns the format of the element of `text` that `item` holds. */
+export function getAttributes(text: Y.Text, item: Y.Item): Record<string, unknown> {
+  const attributes: Record<string, unknown> = {};
+  for (let next = text._start; next && next !== item; next = next.right) {
+    const { content, deleted } = next;
+    if (!deleted && content instanceof Y.ContentFormat) attributes[content.key] = content.value;
+  }
+  return attributes;
+}
+
 function getVisibleLength({ deleted, countable, length }: Y.Item): number {
   return countable && !deleted ? length : 0;
 }

@@ -4,10 +4,11 @@ import type { Client } from "../client.ts";
 import { BivaneError } from "../errors.ts";
 import type { SessionEvents } from "../session-types.ts";
 import type { Session } from "../session.ts";
-import { StateEmitter, type SessionState } from "../state.ts";
+import { mergeStates, StateEmitter, type SessionState } from "../state.ts";
 import { validateDocumentId } from "../validation.ts";
 import { AwarenessBinding } from "./awareness.ts";
 import { guardClientIds } from "./client-ids.ts";
+import { ClosedInstances } from "./closed-instances.ts";
 import { DocumentSync } from "./document-sync.ts";
 import { Subdocuments } from "./subdocuments.ts";
 import { guardSurrogates } from "./surrogate-guard.ts";
@@ -27,10 +28,13 @@ export interface YjsProviderOptions {
 
 /** The events of a YjsProvider. */
 export interface YjsProviderEvents extends Pick<SessionEvents, "state" | "warning" | "error"> {
-  /** `state.isSynced` has changed. Editor bindings expect this event and the next, as y-websocket has them. */
+  /** `state.isSynced` has changed. Editor bindings expect this event and the next two, as y-websocket has them. */
   sync: boolean;
+  synced: boolean;
   status: { status: "connecting" | "connected" | "disconnected" };
 }
+
+const DESTROYED_ERROR = new BivaneError("closed", "the provider is destroyed");
 
 /** The parts of a provider that last from `connect` to `disconnect`. */
 interface Binding {
@@ -47,6 +51,7 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
   readonly awareness: Awareness;
   /** It stays after `disconnect` and `destroy`, for its session and its state. */
   private binding?: Binding;
+  private readonly closedInstances: ClosedInstances;
   private phase: "disconnected" | "open" | "destroyed" = "disconnected";
   private status: YjsProviderEvents["status"]["status"] = "disconnected";
   /** The Y.Doc has changed while no binding tracked it. */
@@ -65,11 +70,21 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     validateDoc(doc);
     guardClientIds(doc);
     guardSurrogates(doc, (error) => this.emit("warning", error));
+    this.closedInstances = new ClosedInstances(
+      client,
+      (error) => this.emit("warning", error),
+      () => this.emitChanges(),
+    );
     this.hasUntrackedChanges = doc.store.clients.size > 0;
     this.awareness = options.awareness ?? new Awareness(doc);
     doc.on("destroy", this.destroy);
     if (options.connect ?? true) this.connect();
     else doc.on("update", this.recordUntrackedChange);
+  }
+
+  /** The value of the last event "synced", as y-websocket has it. */
+  get synced(): boolean {
+    return this.status === "connected";
   }
 
   /** The session of the last `connect`. */
@@ -88,12 +103,10 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     const context = { client, readOnly, origin: this, reportWarning };
     doc.off("update", this.recordUntrackedChange);
     const sync = new DocumentSync(context, documentId, doc, handleChange, this.hasLocalChanges);
-    const childContext = { ...context, rootSession: sync.session };
     this.binding = {
       sync,
       subdocuments: subdocuments
-        ? (this.binding?.subdocuments?.reconnect(childContext) ??
-          new Subdocuments(childContext, documentId, doc, handleChange))
+        ? new Subdocuments(context, documentId, doc, this.closedInstances, handleChange)
         : undefined,
       awareness: new AwarenessBinding(sync.session, this.awareness, reportWarning),
     };
@@ -116,18 +129,22 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
   readonly destroy = (): void => {
     this.doc.off("destroy", this.destroy);
     this.doc.off("update", this.recordUntrackedChange);
+    if (this.phase !== "destroyed") this.watchForChange(this.doc);
     this.closeBinding("destroyed");
     if (!this.options.awareness) this.awareness.destroy();
   };
 
   protected computeState(): SessionState {
-    const isChanging =
-      this.phase === "disconnected" && listChangingTransactions(this.doc).length > 0;
+    const isChanging = this.phase !== "open" && listChangingTransactions(this.doc).length > 0;
     const isTracked = !this.hasUntrackedChanges && !isChanging;
-    if (!this.binding) return { isSynced: false, isSaved: isTracked, pendingCount: 0 };
-    const { sync, subdocuments } = this.binding;
-    const state = subdocuments?.mergeState(sync.state) ?? sync.state;
+    const { sync, subdocuments } = this.binding ?? {};
+    const rootState = sync?.state ?? { isSynced: false, isSaved: true, pendingCount: 0 };
+    const state = mergeStates([
+      subdocuments?.mergeState(rootState) ?? rootState,
+      ...this.closedInstances.listStates(),
+    ]);
     state.isSaved &&= isTracked;
+    if (this.phase === "destroyed") state.error ??= DESTROYED_ERROR;
     if (this.phase === "disconnected") state.error = undefined;
     return state;
   }
@@ -136,11 +153,19 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     const binding = this.phase === "open" ? this.binding : undefined;
     this.phase = nextPhase;
     binding?.sync.destroy();
-    if (nextPhase === "disconnected") binding?.subdocuments?.disconnect();
-    else binding?.subdocuments?.destroy();
-    if (this.phase === "destroyed") this.binding?.subdocuments?.closeRetainedChildren();
+    binding?.subdocuments?.destroy();
+    if (nextPhase === "destroyed") this.closedInstances.destroy();
     binding?.awareness.destroy();
     this.emitChanges();
+  }
+
+  /** Nothing saves a change after `destroy`, so the first one in the tree of `doc` ends `isSaved`. */
+  private watchForChange(doc: Y.Doc): void {
+    doc.once("update", () => {
+      this.hasUntrackedChanges = true;
+      this.emitState();
+    });
+    for (const subdoc of doc.subdocs) this.watchForChange(subdoc);
   }
 
   private readonly recordUntrackedChange = (
@@ -162,7 +187,9 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     if (status === previousStatus) return;
     this.status = status;
     this.emit("status", { status });
-    if ([status, previousStatus].includes("connected")) this.emit("sync", status === "connected");
+    if (![status, previousStatus].includes("connected")) return;
+    this.emit("synced", status === "connected");
+    this.emit("sync", status === "connected");
   }
 }
 

@@ -1,135 +1,104 @@
 import type * as Y from "yjs";
 import { Backoff } from "../backoff.ts";
-import { BivaneError, hasErrorCode } from "../errors.ts";
-import type { Session } from "../session.ts";
+import type { BivaneError } from "../errors.ts";
 import type { SessionState } from "../state.ts";
+import { describeFailure } from "./closed-instances.ts";
 import { DocumentSync, type SyncContext } from "./document-sync.ts";
 
 const IDLE_STATE: SessionState = { isSynced: true, isSaved: true, pendingCount: 0 };
 
-export interface SubdocumentContext extends SyncContext {
-  rootSession: Session;
+/** The Subdocuments that a Subdocument belongs to. */
+export interface SubdocumentListener {
+  handleTransactionStart: () => void;
+  /** The instance now has a session, which takes the stored edits of earlier ones. It returns whether those left any. */
+  handleOpen: () => boolean;
+  handleUnload: () => void;
+  handleChange: () => void;
 }
 
-/** One subdocument. Its failure is an error only while it has changes that are not stored. */
+/** One instance of a subdocument. Its failure is an error only while it has changes that are not stored. */
 export class Subdocument {
-  isUnloaded = false;
-  /** A later instance has saved this one's changes. */
-  isInherited = false;
   /** Why `sync` could not be created, or has ended. */
   failure?: BivaneError;
   private sync?: DocumentSync;
-  private readonly predecessors = new WeakSet<Subdocument>();
+  /** An earlier instance has closed with unsaved changes, which this one is to take. */
+  private hasPredecessor = false;
   private readonly backoff = new Backoff();
   private retryTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
-    private readonly context: SubdocumentContext,
-    private readonly documentId: string,
+    private readonly context: SyncContext,
+    readonly documentId: string,
     readonly doc: Y.Doc,
-    private readonly unloadedInstances: ReadonlySet<Subdocument>,
-    private readonly handleTransactionStart: () => void,
-    private readonly passUpdates: () => void,
-    private readonly handleChange: () => void,
+    private readonly listener: SubdocumentListener,
   ) {
     doc.on("beforeTransaction", this.startSync);
-    doc.on("beforeAllTransactions", handleTransactionStart);
-    doc.on("afterAllTransactions", handleChange);
-    doc.on("destroy", this.handleUnload);
+    doc.on("beforeAllTransactions", listener.handleTransactionStart);
+    doc.on("afterAllTransactions", listener.handleChange);
+    doc.on("destroy", listener.handleUnload);
   }
 
   get state(): SessionState {
     const { sync, failure } = this;
-    const state = sync?.state ?? { ...IDLE_STATE, isSaved: this.doc.store.clients.size === 0 };
+    const state = sync?.state ?? { ...IDLE_STATE, isSaved: !this.hasUnsavedChanges };
     if (!failure) return state;
-    const isSaved = sync ? !sync.hasUnsavedChanges : state.isSaved;
+    const isSaved = !this.hasUnsavedChanges;
     const isError = !isSaved && failure.code !== "not_found";
     return { ...state, isSynced: true, isSaved, error: isError ? failure : undefined };
   }
 
-  get hasOwnChanges(): boolean {
-    return this.sync?.hasOwnChanges ?? !this.state.isSaved;
+  /** It has a session that can send stored edits. */
+  get isOpen(): boolean {
+    return !!this.sync && !this.sync.session.state.error;
   }
 
-  /** Its session may still save changes that are neither in the root's tree nor in a store. */
-  get hasOnlyCopy(): boolean {
-    const { sync, isUnloaded, failure } = this;
-    if (!sync || sync.session.persistence || !isUnloaded) return false;
-    return !failure && !sync.state.refusal && sync.hasOwnChanges;
+  /** It, or an earlier instance, has changes that the document may lack. */
+  get hasUnsavedChanges(): boolean {
+    const { sync, hasPredecessor } = this;
+    if (!sync) return hasPredecessor || this.doc.store.clients.size > 0;
+    return sync.hasUnsavedChanges || (hasPredecessor && !!sync.session.persistence?.isRestoring);
   }
 
-  /** Keeps a session without a token from taking that of the provider's next user. */
-  pinSubject(): void {
-    if (this.sync) this.sync.session.subject ??= this.context.rootSession.subject;
+  /** It has a session that writes to the store. */
+  get isStored(): boolean {
+    return !!this.sync?.session.persistence;
   }
 
   readonly startSync = (): void => {
     if (!this.sync && !this.failure) this.createSync();
   };
 
+  /** Takes the changes of an instance that has closed after this one opened, as in a move. */
+  takeReleasedQueues(): void {
+    this.hasPredecessor = true;
+    this.sync?.session.persistence?.takeReleasedQueues();
+  }
+
+  /** Keeps reporting that the changes of an earlier instance were lost with the deleted document. */
+  inheritDeletion(failure: BivaneError): void {
+    this.hasPredecessor = true;
+    this.failure ??= failure;
+  }
+
+  storeAllChanges(): void {
+    this.sync?.storeAllChanges();
+  }
+
   destroy(): void {
+    const { doc, listener } = this;
     clearTimeout(this.retryTimer);
-    this.doc.off("beforeTransaction", this.startSync);
-    this.doc.off("beforeAllTransactions", this.handleTransactionStart);
-    this.doc.off("afterAllTransactions", this.handleChange);
-    this.doc.off("destroy", this.handleUnload);
+    doc.off("beforeTransaction", this.startSync);
+    doc.off("beforeAllTransactions", listener.handleTransactionStart);
+    doc.off("afterAllTransactions", listener.handleChange);
+    doc.off("destroy", listener.handleUnload);
     this.sync?.destroy();
-  }
-
-  readonly handleUnload = (): void => {
-    this.isUnloaded = true;
-    this.passUpdates();
-    this.handleChange();
-  };
-
-  /** Neither a page nor the store delivers the unsaved changes of an earlier instance. */
-  inheritUpdates(predecessor: Subdocument): void {
-    const { sync } = this;
-    if (!sync || !this.canInherit(predecessor) || this.predecessors.has(predecessor)) return;
-    const [subject, author] = [sync.session.subject, predecessor.author];
-    if (subject && author && subject !== author) return;
-    if (author && subject === undefined) {
-      sync.session.subject = author;
-      sync.session.persistence?.recordSubject(author);
-    }
-    this.predecessors.add(predecessor);
-    const adoptUpdates = () => {
-      removeListener();
-      void sync.inheritUpdates(predecessor.sync!).then(() => {
-        predecessor.isInherited = true;
-        predecessor.handleChange();
-      });
-    };
-    // A failure may be due to a change of user, so a node first accepts this instance's token.
-    const removeListener = sync.session.on("open", adoptUpdates);
-    // A transaction of the predecessor may still be running.
-    if (!predecessor.failure) queueMicrotask(adoptUpdates);
-  }
-
-  private canInherit(other: Subdocument): boolean {
-    return (
-      other !== this &&
-      other.documentId === this.documentId &&
-      !this.isUnloaded &&
-      !!other.sync &&
-      !hasErrorCode(other.failure, "invalid_yjs_document") &&
-      !hasErrorCode(other.state.refusal, "yjs_id_conflict")
-    );
-  }
-
-  private get author(): string | undefined {
-    return this.sync?.session.subject ?? (this.failure && this.context.rootSession.subject);
   }
 
   private createSync(): void {
     this.sync?.destroy();
-    const predecessors = [...this.unloadedInstances].filter((other) => this.canInherit(other));
-    // Their changes must not be sent with another user's token.
-    const subject = predecessors.map(({ author }) => author).find(Boolean);
-    const context = { ...this.context, subject };
     try {
-      this.sync = new DocumentSync(context, this.documentId, this.doc, this.handleSyncChange);
-      for (const predecessor of predecessors) this.inheritUpdates(predecessor);
+      this.sync = new DocumentSync(this.context, this.documentId, this.doc, this.handleSyncChange);
+      this.hasPredecessor = this.listener.handleOpen() || this.hasPredecessor;
     } catch (error) {
       this.handleFailure(error as BivaneError);
     }
@@ -143,12 +112,11 @@ export class Subdocument {
       this.handleFailure(error);
     // This event resolves doc.whenLoaded.
     if (isSynced !== doc.isSynced) doc.emit("sync", [isSynced, doc]);
-    this.handleChange();
+    this.listener.handleChange();
   };
 
   private handleFailure(cause: BivaneError): void {
-    const message = `subdocument "${this.documentId}": ${cause.message}`;
-    this.failure = new BivaneError(cause.code, message, { cause });
+    this.failure = describeFailure(this.documentId, cause);
     // A viewer can learn of a subdocument before its author has created the document for it.
     if (cause.code !== "not_found") this.context.reportWarning(this.failure);
     else this.retryTimer = setTimeout(() => this.createSync(), this.backoff.takeDelayMs());

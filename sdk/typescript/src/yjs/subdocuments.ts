@@ -1,79 +1,53 @@
 import type * as Y from "yjs";
 import { hasErrorCode } from "../errors.ts";
-import type { SessionState } from "../state.ts";
+import { mergeStates, type SessionState } from "../state.ts";
+import type { ClosedInstances } from "./closed-instances.ts";
+import type { SyncContext } from "./document-sync.ts";
 import { getHoldingItem, hasOpenTransaction, listOpenTransactions } from "./internals.ts";
-import { Subdocument, type SubdocumentContext } from "./subdocument.ts";
+import { Subdocument } from "./subdocument.ts";
 
-/** Synchronises the subdocuments of a Y.Doc, at any depth, once they are loaded or changed. */
+/**
+ * Synchronises the subdocuments of a Y.Doc, at any depth, once they are loaded or changed.
+ *
+ * An unload is like the close of a page, and a reload like the next page load. The instance writes its unsaved changes to
+ * the store, and the next one takes them from there. Until then, ClosedInstances sends them.
+ */
 export class Subdocuments {
   private readonly children = new Map<Y.Doc, Subdocument>();
   /** The children that are not both synced and saved, or have a running transaction. A keystroke visits only these. */
   private readonly busyChildren = new Set<Subdocument>();
-  /** The children that were unloaded or removed with unsaved changes. */
-  private readonly unloadedChildren = new Set<Subdocument>();
+  /** The children that were unloaded in a transaction of their own. They close when that has ended. */
+  private readonly closingChildren = new Set<Subdocument>();
   /** The transactions that were running when their subdocument was unloaded. Yjs still appends to each array. */
   private readonly unreportedTransactions = new Set<readonly Y.Transaction[]>();
-  /** Set from a `disconnect` that has left some children open, until `reconnect`. */
-  private retainedChildren?: Subdocument[];
+  private isDestroyed = false;
 
   constructor(
-    private context: SubdocumentContext,
+    private readonly context: SyncContext,
     private readonly rootDocumentId: string,
     private readonly root: Y.Doc,
+    private readonly closedInstances: ClosedInstances,
     private readonly handleChange: () => void,
   ) {
     this.watchDocument(root);
   }
 
-  /** Returns the state of the root document and all subdocuments together. */
+  /** Returns the state of the root document and all open instances together. */
   mergeState(rootState: SessionState): SessionState {
-    const merged = { ...rootState };
-    merged.isSynced &&= !isLoadingSubdocuments(this.root);
+    const busyChildren = [...this.busyChildren];
+    const merged = mergeStates([rootState, ...busyChildren.map(({ state }) => state)]);
+    merged.isSynced &&= ![this.root, ...busyChildren.map(({ doc }) => doc)].some(
+      isLoadingSubdocuments,
+    );
     merged.isSaved &&= this.listUnreportedDocs().length === 0;
-    for (const { doc, state } of this.busyChildren) {
-      merged.isSynced &&= state.isSynced && !isLoadingSubdocuments(doc);
-      merged.isSaved &&= state.isSaved;
-      merged.pendingCount += state.pendingCount;
-      merged.refusal ??= state.refusal;
-      merged.error ??= state.error;
-    }
     return merged;
   }
 
-  /** Closes all children except the unloaded ones whose changes are in no store. */
-  disconnect(): void {
-    this.flushUnreportedChildren();
-    const retained = [...this.unloadedChildren].filter((child) => child.hasOnlyCopy);
-    for (const child of retained) child.pinSubject();
-    this.closeChildren(retained);
-    if (retained.length > 0) this.retainedChildren = retained;
-  }
-
-  /** Continues with `context` if `disconnect` has retained children, and otherwise returns undefined. */
-  reconnect(context: SubdocumentContext): this | undefined {
-    const { retainedChildren } = this;
-    if (!retainedChildren) return undefined;
-    this.retainedChildren = undefined;
-    this.context = context;
-    for (const child of this.children.values())
-      if (!retainedChildren.includes(child)) this.forgetChild(child);
-    this.watchDocument(this.root);
-    return this;
-  }
-
   destroy(): void {
-    this.flushUnreportedChildren();
-    this.closeChildren([]);
-  }
-
-  /** Closes the children that `disconnect` has left open. */
-  closeRetainedChildren(): void {
-    for (const child of this.retainedChildren?.splice(0) ?? []) child.destroy();
-  }
-
-  private closeChildren(retained: Subdocument[]): void {
-    for (const doc of [this.root, ...this.children.keys()]) doc.off("subdocs", this.handleSubdocs);
-    for (const child of this.children.values()) if (!retained.includes(child)) child.destroy();
+    this.closeUnloadedChildren();
+    this.isDestroyed = true;
+    this.root.off("subdocs", this.handleSubdocs);
+    for (const child of [...this.children.values()]) this.closeChild(child);
   }
 
   private watchDocument(doc: Y.Doc): void {
@@ -81,16 +55,7 @@ export class Subdocuments {
     for (const subdoc of doc.subdocs) this.addChild(subdoc, subdoc.shouldLoad);
   }
 
-  private readonly handleSubdocs = ({
-    added,
-    loaded,
-    removed,
-  }: Record<"added" | "loaded" | "removed", Set<Y.Doc>>) => {
-    // A new instance may be loaded before the old one's event "destroy".
-    for (const doc of removed) {
-      const child = this.children.get(doc);
-      if (child) this.unloadedChildren.add(child);
-    }
+  private readonly handleSubdocs = ({ added, loaded }: Record<"added" | "loaded", Set<Y.Doc>>) => {
     const docs = new Set([...added, ...loaded]);
     for (const doc of docs) {
       // Yjs never destroys a subdocument that one transaction adds and removes.
@@ -102,23 +67,20 @@ export class Subdocuments {
 
   private addChild(doc: Y.Doc, isLoaded: boolean): void {
     // Yjs accepts a destroyed instance again, which has lost its listeners.
-    if (this.children.get(doc)?.isUnloaded) this.removeChild(this.children.get(doc)!);
+    const previous = this.children.get(doc);
+    if (previous && this.closingChildren.has(previous)) this.closeUnloadedChild(previous);
     if (!this.children.has(doc)) {
       const documentId = `${this.rootDocumentId}/${doc.guid}`;
-      const child: Subdocument = new Subdocument(
-        this.context,
-        documentId,
-        doc,
-        this.unloadedChildren,
-        () => this.busyChildren.add(child),
-        () => this.handleUnload(child),
-        () => {
+      const child: Subdocument = new Subdocument(this.context, documentId, doc, {
+        handleTransactionStart: () => this.busyChildren.add(child),
+        handleOpen: () => this.closedInstances.stopSending(documentId),
+        handleUnload: () => this.handleUnload(child),
+        handleChange: () => {
+          if (this.children.get(doc) !== child) return;
           this.updateChild(child);
-          if (child.isUnloaded)
-            this.listUnloadedInstances(child).forEach((other) => this.updateChild(other));
           this.handleChange();
         },
-      );
+      });
       this.children.set(doc, child);
       this.watchDocument(doc);
     }
@@ -133,20 +95,24 @@ export class Subdocuments {
   }
 
   private unloadTree(doc: Y.Doc): void {
-    doc.off("subdocs", this.handleSubdocs);
     for (const nested of doc.subdocs) this.unloadTree(nested);
-    this.children.get(doc)?.handleUnload();
+    const child = this.children.get(doc);
+    if (child) this.handleUnload(child);
   }
 
   private handleUnload(child: Subdocument): void {
-    this.passToLoadedInstances(child);
-    if (!hasOpenTransaction(child.doc)) return;
-    // The running transactions may still change it, and emit no "subdocs" for what they add.
-    this.unreportedTransactions.add(listOpenTransactions(child.doc));
-    queueMicrotask(() => {
-      if (this.children.get(child.doc) === child) this.passToLoadedInstances(child);
-      this.flushUnreportedChildren();
-    });
+    if (hasOpenTransaction(child.doc)) {
+      // The running transactions may still change it, and emit no "subdocs" for what they add.
+      this.unreportedTransactions.add(listOpenTransactions(child.doc));
+      this.closingChildren.add(child);
+      queueMicrotask(() => {
+        this.closeUnloadedChildren();
+        this.handleChange();
+      });
+    } else {
+      this.closeUnloadedChild(child);
+    }
+    this.handleChange();
   }
 
   /** Returns the instances that `unreportedTransactions` have added, and whose content no child tracks. */
@@ -154,71 +120,51 @@ export class Subdocuments {
     return [...this.unreportedTransactions]
       .flat()
       .flatMap(({ subdocsAdded, subdocsLoaded }) => [...subdocsAdded, ...subdocsLoaded])
-      .filter((doc) => {
-        const child = this.children.get(doc);
-        const isAddedAgain = child?.isUnloaded && getHoldingItem(doc) !== null;
-        return doc.store.clients.size > 0 && (!child || isAddedAgain);
-      });
+      .filter((doc) => doc.store.clients.size > 0 && !this.children.has(doc));
   }
 
-  private flushUnreportedChildren(): void {
-    const flushed = [...this.unreportedTransactions];
+  private closeUnloadedChildren(): void {
+    if (this.isDestroyed) return;
+    for (const child of [...this.closingChildren]) this.closeUnloadedChild(child);
     const docs = new Set(this.listUnreportedDocs());
+    this.unreportedTransactions.clear();
     for (const doc of docs) this.addUnloadedChild(doc);
-    for (const transactions of flushed) this.unreportedTransactions.delete(transactions);
-    if (docs.size > 0) this.handleChange();
   }
 
-  private listUnloadedInstances({ doc }: Subdocument): Subdocument[] {
-    return [...this.unloadedChildren].filter(
-      (other) => other.doc !== doc && other.doc.guid === doc.guid,
+  private closeUnloadedChild(child: Subdocument): void {
+    if (this.children.get(child.doc) !== child) return;
+    child.storeAllChanges();
+    this.closeChild(child);
+  }
+
+  private closeChild(child: Subdocument): void {
+    const { doc, documentId, failure, hasUnsavedChanges, isStored } = child;
+    doc.off("subdocs", this.handleSubdocs);
+    this.children.delete(doc);
+    this.busyChildren.delete(child);
+    this.closingChildren.delete(child);
+    child.destroy();
+    if (!hasUnsavedChanges || this.context.readOnly) return;
+    const instances = [...this.children.values()].filter(
+      (other) => other.documentId === documentId && !this.isDestroyed,
     );
-  }
-
-  /** A move may add the new instance before it removes `child`. */
-  private passToLoadedInstances(child: Subdocument): void {
-    if (!child.hasOwnChanges) return;
-    for (const other of this.children.values()) other.inheritUpdates(child);
-  }
-
-  /** Reports whether the unloaded `child` has failed, and its changes are saved or have no subdocument. */
-  private isObsolete({ doc, failure, isInherited }: Subdocument): boolean {
-    if (!hasErrorCode(failure, "deleted")) return !!failure && isInherited;
-    return [...this.children.values()].every(
-      (child) => child.isUnloaded || child.doc.guid !== doc.guid,
-    );
-  }
-
-  private isFinished(child: Subdocument): boolean {
-    if (child.state.isSaved || this.context.readOnly || this.isObsolete(child)) return true;
-    // One instance suffices to wait for the stored edits.
-    return (
-      !child.hasOwnChanges &&
-      this.listUnloadedInstances(child).some(({ failure }) => !failure || child.failure)
-    );
+    // A move may add the new instance before it removes `child`.
+    const successors = instances.filter(({ isOpen }) => isOpen);
+    if (hasErrorCode(failure, "deleted")) {
+      for (const instance of instances) instance.inheritDeletion(failure);
+    } else if (successors.length > 0) {
+      for (const successor of successors) successor.takeReleasedQueues();
+    } else if (isStored) {
+      this.closedInstances.startSending(documentId, { keepDeleted: !doc.gc }, failure);
+    }
+    for (const instance of instances) this.updateChild(instance);
   }
 
   private updateChild(child: Subdocument): void {
-    if (this.children.get(child.doc) !== child) return;
-    // The last changes of a subdocument that was unloaded or removed are still sent.
-    if (child.isUnloaded && this.isFinished(child)) return this.removeChild(child);
     const { isSynced, isSaved } = child.state;
     const isIdle = isSynced && isSaved && !hasOpenTransaction(child.doc);
     if (isIdle) this.busyChildren.delete(child);
     else this.busyChildren.add(child);
-    if (child.isUnloaded) this.unloadedChildren.add(child);
-    else this.unloadedChildren.delete(child);
-  }
-
-  private removeChild(child: Subdocument): void {
-    this.forgetChild(child);
-    child.destroy();
-  }
-
-  private forgetChild(child: Subdocument): void {
-    this.children.delete(child.doc);
-    this.busyChildren.delete(child);
-    this.unloadedChildren.delete(child);
   }
 }
 

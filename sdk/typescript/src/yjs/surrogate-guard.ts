@@ -11,7 +11,7 @@
  */
 import * as Y from "yjs";
 import { BivaneError } from "../errors.ts";
-import { TextCursor } from "./internals.ts";
+import { getAttributes, TextCursor } from "./internals.ts";
 
 const PLACEHOLDER = "\ufffd";
 const UNPAIRED_SURROGATES = /\p{Surrogate}/gu;
@@ -64,8 +64,14 @@ class SurrogateGuard {
     const [left, right] = this.getNeighbours(text, index);
     // The same characters result one code unit away, where the divided neighbour keeps its IDs. Concurrent edits of it need them.
     if (isHigh(left) && isLow(right)) {
-      if (value.endsWith(left))
+      if (value.endsWith(left)) {
+        // Without attributes, the text would have inherited the format of the divided character.
+        attributes ??= getAttributes(
+          text,
+          new TextCursor(text, index).findElement(index - 1)!.item,
+        );
         return this.insertText(text, index - 1, left + value.slice(0, -1), attributes);
+      }
       if (value.startsWith(right))
         return this.insertText(text, index + 1, value.slice(1) + right, attributes);
       this.dividePair(text, index);

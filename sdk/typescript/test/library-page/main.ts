@@ -17,7 +17,7 @@ class Application {
 
   createClient(options: ClientOptions): void {
     const getToken = () => this.token ?? Promise.reject(new Error("the backend is unreachable"));
-    this.client = new Client({ ...options, getToken });
+    this.client = new Client({ subject: "", ...options, getToken });
     this.client.on("warning", (warning) =>
       this.warningCodes.push(String(Reflect.get(warning, "code"))),
     );
