@@ -81,3 +81,25 @@ test.each([
     expect([receiver.store.pendingStructs, receiver.store.pendingDs]).toEqual([null, null]);
   }
 });
+
+test("no struct before the last part could be placed by a receiver that ignores gaps in the clocks", () => {
+  for (const [index, { seed, input }] of scenarios.entries()) {
+    const vector = Y.decodeStateVector(input.stateVector);
+    const isMissing = (id: unknown) =>
+      id instanceof Y.ID && id.clock >= (vector.get(id.client) ?? 0);
+    const placeable = results[index]!.missingParts.slice(0, -1)
+      .flatMap((part) => Y.decodeUpdate(part).structs)
+      .filter((struct) => !(struct instanceof Y.Skip))
+      .filter(
+        (struct) =>
+          !(
+            struct instanceof Y.Item &&
+            [struct.origin, struct.rightOrigin, struct.parent].some(isMissing)
+          ),
+      );
+    expect(
+      placeable.map(({ id }) => id),
+      `seed ${seed}`,
+    ).toEqual([]);
+  }
+});

@@ -23,12 +23,17 @@ export interface Result {
 }
 
 export function runDriver(scenarios: Scenario[]): Result[] {
-  const input = JSON.stringify(scenarios, (_, value: unknown) =>
+  return runGoProgram(import.meta.dirname, scenarios) as Result[];
+}
+
+/** Exchanges JSON with the program in `directory`/driver. Every string in it stands for bytes. */
+export function runGoProgram(directory: string, request: unknown): unknown {
+  const input = JSON.stringify(request, (_, value: unknown) =>
     value instanceof Uint8Array ? Buffer.from(value).toString("base64") : value,
   );
-  const options = { input, cwd: import.meta.dirname, maxBuffer: Infinity };
+  const options = { input, cwd: directory, maxBuffer: Infinity };
   const output = execFileSync("go", ["run", "./driver"], options).toString();
   return JSON.parse(output, (_, value: unknown) =>
     typeof value === "string" ? new Uint8Array(Buffer.from(value, "base64")) : value,
-  ) as Result[];
+  );
 }
