@@ -90,15 +90,15 @@ func (p *pendingReply) addAck(seq uint64) {
 func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival arrivedAppend) (uint64, *wire.Error) {
 	request := arrival.request
 	nextClientSeq, state := author.getNextClientSeq(), s.pipeline.state
-	if seq, failure := s.clients.findSharedSeq(author, clientSeq, data, request); seq > 0 || failure != nil {
-		return seq, failure
+	first, failure := s.clients.findSharedReceipt(author, clientSeq, data, request)
+	if first.seq == 0 && failure == nil && clientSeq < nextClientSeq {
+		first, failure = findRetriedReceipt(author, clientSeq, data)
 	}
-	if clientSeq < nextClientSeq {
-		seq, failure := findRetriedSeq(author, clientSeq, data)
-		if failure == nil && s.hasOtherSize(seq, data) {
-			return 0, newReusedError(clientSeq)
-		}
-		return seq, failure
+	if failure != nil {
+		return 0, failure
+	}
+	if first.seq > 0 {
+		return first.seq, s.checkRetrySize(first, clientSeq, data)
 	}
 	if failure := s.checkNewEdit(author, clientSeq, request); failure != nil {
 		return 0, failure
@@ -165,16 +165,20 @@ func (s *Split) checkNewEdit(author *client, clientSeq uint64, request *wire.App
 	return nil
 }
 
-func findRetriedSeq(author *client, clientSeq uint64, data []byte) (uint64, *wire.Error) {
+func findRetriedReceipt(author *client, clientSeq uint64, data []byte) (receipt, *wire.Error) {
 	first, found := author.findReceipt(clientSeq)
 	if !found {
-		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED,
-			"client_seq %d was applied, and the document can no longer compare the request with that edit", clientSeq)
+		return receipt{}, newUncomparedError(clientSeq)
 	}
 	if !first.matchesData(data) {
-		return 0, newReusedError(clientSeq)
+		return receipt{}, newReusedError(clientSeq)
 	}
-	return first.seq, nil
+	return first, nil
+}
+
+func newUncomparedError(clientSeq uint64) *wire.Error {
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED,
+		"client_seq %d was applied, and the document can no longer compare the request with that edit", clientSeq)
 }
 
 func newReusedError(clientSeq uint64) *wire.Error {

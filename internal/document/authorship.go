@@ -49,20 +49,20 @@ func (c *client) getSharedClientSeq() uint64 {
 	return c.sharedClientSeq
 }
 
-// findSharedSeq answers a retry of a shared edit. It returns neither a seq nor an error if the edit is one for
+// findSharedReceipt answers a retry of a shared edit. It returns neither a receipt nor an error if the edit is one for
 // the window of author.
-func (t *clientTable) findSharedSeq(author *client, clientSeq uint64, data []byte, request *wire.Append) (uint64, *wire.Error) {
+func (t *clientTable) findSharedReceipt(author *client, clientSeq uint64, data []byte, request *wire.Append) (receipt, *wire.Error) {
 	if !canRepeatSharedEdits(author, request) {
-		return 0, nil
+		return receipt{}, nil
 	}
 	original := t.findClient(request.ClientId)
 	sharedClientSeq := original.getSharedClientSeq()
 	// An alias whose receipts do not follow the shared edits may have an edit of its own under clientSeq.
 	if nextClientSeq := author.getNextClientSeq(); clientSeq > sharedClientSeq ||
 		nextClientSeq > 1 && nextClientSeq-uint64(len(author.receipts)) != sharedClientSeq+1 {
-		return 0, nil
+		return receipt{}, nil
 	}
-	return findRetriedSeq(original, clientSeq, data)
+	return findRetriedReceipt(original, clientSeq, data)
 }
 
 // continuesSharedEdits reports whether the edit clientSeq starts the alias author after the shared edits.
@@ -86,7 +86,7 @@ func (c *client) hasEdit(clientSeq uint64, data []byte) bool {
 	if clientSeq >= c.getNextClientSeq() {
 		return false
 	}
-	_, failure := findRetriedSeq(c, clientSeq, data)
+	_, failure := findRetriedReceipt(c, clientSeq, data)
 	return failure == nil
 }
 
@@ -102,7 +102,7 @@ func (t *clientTable) checkAliasStart(author *client, clientSeq uint64, data []b
 	if !mayBeShared && !isForeignRetry {
 		return nil
 	}
-	if _, failure := findRetriedSeq(original, clientSeq, data); failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED {
+	if _, failure := findRetriedReceipt(original, clientSeq, data); failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED {
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED,

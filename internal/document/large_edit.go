@@ -55,14 +55,20 @@ func getEditBytes(command *wire.DocumentCommand, edit *wire.Edit) uint64 {
 	return uint64(len(edit.Data))
 }
 
-// hasOtherSize distinguishes a large edit from a small one that equals its digest, which has the same receipt in disk
-// format 3. It reports false if data can be neither, or if the edit seq is not in the applied log.
-func (s *Split) hasOtherSize(seq uint64, data []byte) bool {
-	if seq <= s.state.SnapshotSeq || seq > s.state.Seq || !isLargeEdit(data) && len(data) != digestBytes {
-		return false
+// checkRetrySize takes data that matches first. A large edit and a small one that equals its digest have the same receipt
+// in disk format 3, so only the log can tell them apart.
+func (s *Split) checkRetrySize(first receipt, clientSeq uint64, data []byte) *wire.Error {
+	if !isLargeEdit(data) && len(data) != digestBytes || first.hash == hashLoggedData(getLoggedData(data), isLargeEdit(data)) {
+		return nil
 	}
-	_, command := s.readCommand(s.findIndex(seq - 1))
-	return getEditBytes(command, command.Edits[seq-command.PreviousSeq-1]) != uint64(len(data))
+	if first.seq <= s.state.SnapshotSeq || first.seq > s.state.Seq {
+		return newUncomparedError(clientSeq)
+	}
+	_, command := s.readCommand(s.findIndex(first.seq - 1))
+	if getEditBytes(command, command.Edits[first.seq-command.PreviousSeq-1]) != uint64(len(data)) {
+		return newReusedError(clientSeq)
+	}
+	return nil
 }
 
 // appendStagedEdit ignores reservations, because a snapshot could remove the parts of a held edit.

@@ -2,7 +2,6 @@ package fabric_test
 
 import (
 	"encoding/binary"
-	"errors"
 	"strings"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func createLargeEditAndDigest() (large, digest string) {
@@ -52,11 +50,9 @@ func TestLargeEditIsNotARetryOfADigestWithAReceiptOfDiskFormat3(t *testing.T) {
 	large, digest := createLargeEditAndDigest()
 	c := restoreEditWithReceipt(t, digest, xxhash.Sum64String(digest))
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, c.submitAppend(0, newAppend(1, large)).Error.GetCode())
-	c.compactEdits(t, 1)
 	require.EqualValues(t, 1, c.appendEdits(0, 1, digest)[0].FirstSeq)
-	var symptom error
-	if c.submitAppend(0, newAppend(1, large)).Error == nil {
-		symptom = errors.New("client_seq 1 was acknowledged again with other bytes")
+	c.compactEdits(t, 1)
+	for _, data := range []string{large, digest} {
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_ALREADY_APPLIED, c.submitAppend(0, newAppend(1, data)).Error.GetCode())
 	}
-	knownbug.ExpectFailure(t, symptom)
 }
