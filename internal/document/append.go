@@ -53,7 +53,7 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 	response := &pending.response
 	var failure *wire.Error
 	if request.Parking != nil && author.getNextClientSeq() == 1 {
-		response.IsParked, failure = s.parkAppend(arrival)
+		response.IsParked, failure = s.pipeline.parkAppend(arrival)
 	}
 	for offset := 0; failure == nil && !response.IsParked && offset < len(request.Edits); offset++ {
 		var seq uint64
@@ -69,7 +69,7 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		failure.Seq, failure.NextClientSeq = s.pipeline.state.Seq, s.clients.getExpectedClientSeq(author, request)
 		response.Error = failure
 	}
-	s.recordOutcome(arrival, response.Error)
+	s.pipeline.recordOutcome(arrival, response.Error)
 	s.awaitReply(pending)
 }
 
@@ -98,23 +98,23 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 		return 0, failure
 	}
 	if first.seq > 0 {
-		return first.seq, s.checkRetrySize(first, clientSeq, data)
+		return first.seq, s.content.checkRetrySize(first, clientSeq, data)
 	}
-	if failure := s.checkNewEdit(author, clientSeq, request); failure != nil {
+	if failure := s.pipeline.checkNewEdit(author, clientSeq, request); failure != nil {
 		return 0, failure
 	}
 	if failure := s.clients.checkAliasStart(author, clientSeq, data, request); failure != nil {
 		return 0, failure
 	}
-	if failure := s.checkEdit(data, request); failure != nil {
+	if failure := s.pipeline.checkEdit(data, request); failure != nil {
 		return 0, failure
 	}
-	footprint, failure := s.checkBase(data, arrival)
+	footprint, failure := s.pipeline.checkBase(data, arrival)
 	if failure != nil {
 		return 0, failure
 	}
-	isExpirable, edit := s.allowsRetention(author, request), &wire.Edit{ClientSeq: clientSeq, Data: data, Subject: request.Subject}
-	command := s.acceptEdit(author, edit, footprint, arrival.partIndexes)
+	isExpirable, edit := s.pipeline.allowsRetention(author, request), &wire.Edit{ClientSeq: clientSeq, Data: data, Subject: request.Subject}
+	command := s.pipeline.acceptEdit(author, edit, footprint, arrival.partIndexes)
 	s.pipeline.addFlags(command, getAddedFlags(request.Flags, state.Flags, edit.Seq == 1))
 	if isExpirable {
 		s.pipeline.getLastBatch().markExpirable()
@@ -127,37 +127,37 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 }
 
 // acceptEdit gives edit the next seq and the ID of author, and returns the command that has it. footprint may be nil.
-func (s *Split) acceptEdit(author *client, edit *wire.Edit, footprint *yjs.Footprint, partIndexes []uint64) *wire.DocumentCommand {
-	p, data := s.pipeline, edit.Data
-	command := s.reserveEdit(data)
+func (p *pipeline) acceptEdit(author *client, edit *wire.Edit, footprint *yjs.Footprint, partIndexes []uint64) *wire.DocumentCommand {
+	data := edit.Data
+	command := p.reserveEdit(data)
 	p.state.Seq++
 	p.state.EditBytes += uint64(len(data))
 	if p.state.Seq == p.firstSeq {
-		command.OwnerSite = s.env.Self.Site
+		command.OwnerSite = p.split.env.Self.Site
 	}
 	edit.Seq, edit.ClientId = p.state.Seq, author.id
 	command.Edits = append(command.Edits, edit)
-	s.proposeRetention(command)
+	p.proposeRetention(command)
 	if isLargeEdit(data) {
 		p.getLastBatch().detachLargeEdit(partIndexes)
 		edit = command.Edits[0]
 	}
-	s.clients.recordAccepted(author, edit, isLargeEdit(data))
+	p.split.clients.recordAccepted(author, edit, isLargeEdit(data))
 	p.index.recordEdit(command, edit.Seq, footprint, len(data))
 	return command
 }
 
 // checkNewEdit returns why clientSeq, which is beyond the window of author, cannot be its next edit.
-func (s *Split) checkNewEdit(author *client, clientSeq uint64, request *wire.Append) *wire.Error {
+func (p *pipeline) checkNewEdit(author *client, clientSeq uint64, request *wire.Append) *wire.Error {
 	if author.getNextClientSeq() == 1 {
-		if failure := s.checkUnknownClient(author, clientSeq, request); failure != nil {
+		if failure := p.checkUnknownClient(author, clientSeq, request); failure != nil {
 			return failure
 		}
-		if s.canResumeWindow(author, request) || s.clients.continuesSharedEdits(author, clientSeq, request) {
+		if p.canResumeWindow(author, request) || p.split.clients.continuesSharedEdits(author, clientSeq, request) {
 			return nil
 		}
 	}
-	if nextClientSeq := s.clients.getExpectedClientSeq(author, request); clientSeq != nextClientSeq {
+	if nextClientSeq := p.split.clients.getExpectedClientSeq(author, request); clientSeq != nextClientSeq {
 		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, "client_seq is %d, and the next is %d", clientSeq, nextClientSeq)
 		failure.MayBeForeignQueue = mayBeForeignQueue(author, request)
 		return failure
@@ -197,7 +197,7 @@ func (s *Split) completeAcks(acks []*wire.Ack) []*wire.Ack {
 			index++
 		}
 		ack.Epoch, ack.Owner, ack.StoredAt = epoch.Epoch, epoch.OwnerSite, s.log.StoredAt()
-		ack.HistoryId = s.getHistoryID()
+		ack.HistoryId = getHistoryID(s.log)
 	}
 	return acks
 }

@@ -151,8 +151,8 @@ func (c *contention) redirectHeld() {
 }
 
 // recordOutcome notes the result of an ordered append.
-func (s *Split) recordOutcome(arrival arrivedAppend, failure *wire.Error) {
-	c := s.pipeline.contention
+func (p *pipeline) recordOutcome(arrival arrivedAppend, failure *wire.Error) {
+	c := p.contention
 	if c != nil {
 		delete(c.conflicts, arrival.request.ClientId)
 	}
@@ -160,10 +160,10 @@ func (s *Split) recordOutcome(arrival arrivedAppend, failure *wire.Error) {
 		return
 	}
 	if c == nil {
-		c = &contention{split: s, conflicts: map[string]conflict{}}
-		c.timer, s.pipeline.contention = s.env.Clock.NewTimer(func() { s.log.TryRead(c.releaseHeld) }), c
+		c = &contention{split: p.split, conflicts: map[string]conflict{}}
+		c.timer, p.contention = p.split.env.Clock.NewTimer(func() { p.split.log.TryRead(c.releaseHeld) }), c
 	}
-	now := s.env.Clock.Now()
+	now := p.split.env.Clock.Now()
 	if len(c.conflicts) >= maxConflictCount {
 		// Most belong to clients that never retried.
 		maps.DeleteFunc(c.conflicts, func(_ string, old conflict) bool {

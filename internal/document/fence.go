@@ -140,7 +140,7 @@ func (s *Split) refuseAttempt(attempt Attempt, failure *wire.Error) {
 func (s *Split) changeFenceCounts(change func(*wire.FenceCounts)) {
 	counts := cmp.Or(s.pipeline.state.FenceCounts.CloneVT(), &wire.FenceCounts{})
 	change(counts)
-	s.pipeline.state.FenceCounts, s.reserveBatch(editOverheadBytes+counts.SizeVT()).FenceCounts = counts, counts
+	s.pipeline.state.FenceCounts, s.pipeline.reserveBatch(editOverheadBytes+counts.SizeVT()).FenceCounts = counts, counts
 }
 
 // executeAfterFence commits the change that raise makes with the next count, and then executes attempt.

@@ -27,7 +27,7 @@ func (s *Split) confirmAfterAddingFlags(request *wire.Read, reply func(*wire.Res
 		return
 	}
 	if p := s.getPipeline(); request.GetFlags()&^p.state.Flags != 0 {
-		p.addFlags(s.reserveBatch(editOverheadBytes), request.GetFlags())
+		p.addFlags(s.pipeline.reserveBatch(editOverheadBytes), request.GetFlags())
 	}
 	s.awaitPipeline(waiterFunc(func(isApplied bool) {
 		if isApplied && s.pipeline != nil {

@@ -6,15 +6,15 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-func (s *Split) getHistoryID() uint64 {
-	historyID, _ := s.log.History()
+func getHistoryID(log Log) uint64 {
+	historyID, _ := log.History()
 	return historyID
 }
 
 // RefuseOtherHistory replies and returns true if historyID is neither 0 nor the document's. The
 // refusal waits for a quorum, because this replica may be the one whose history was replaced.
 func (s *Split) RefuseOtherHistory(historyID uint64, reply func(*wire.Response)) bool {
-	if historyID == 0 || historyID == s.getHistoryID() {
+	if historyID == 0 || historyID == getHistoryID(s.log) {
 		return false
 	}
 	s.log.ReplyWhenConfirmed(reply, func() *wire.Response {

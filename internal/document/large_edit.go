@@ -57,14 +57,14 @@ func getEditBytes(command *wire.DocumentCommand, edit *wire.Edit) uint64 {
 
 // checkRetrySize takes data that matches first. A large edit and a small one that equals its digest have the same receipt
 // in disk format 3, so only the log can tell them apart.
-func (s *Split) checkRetrySize(first receipt, clientSeq uint64, data []byte) *wire.Error {
+func (c *Content) checkRetrySize(first receipt, clientSeq uint64, data []byte) *wire.Error {
 	if !isLargeEdit(data) && len(data) != digestBytes || first.hash == hashLoggedData(getLoggedData(data), isLargeEdit(data)) {
 		return nil
 	}
-	if first.seq <= s.state.SnapshotSeq || first.seq > s.state.Seq {
+	if first.seq <= c.state.SnapshotSeq || first.seq > c.state.Seq {
 		return newUncomparedError(clientSeq)
 	}
-	_, command := s.readCommand(s.findIndex(first.seq - 1))
+	_, command := c.readCommand(c.findIndex(first.seq - 1))
 	if getEditBytes(command, command.Edits[first.seq-command.PreviousSeq-1]) != uint64(len(data)) {
 		return newReusedError(clientSeq)
 	}
@@ -80,9 +80,9 @@ func (s *Split) appendStagedEdit(arrival arrivedAppend) {
 		isCurrent: func() bool {
 			author, refusal := s.clients.findAuthor(request)
 			return refusal == nil && request.FirstClientSeq >= author.getNextClientSeq() &&
-				s.checkNewEdit(author, request.FirstClientSeq, request) == nil && s.checkEdit(request.Edits[0], request) == nil
+				s.pipeline.checkNewEdit(author, request.FirstClientSeq, request) == nil && s.pipeline.checkEdit(request.Edits[0], request) == nil
 		},
-		checkBase: func() *wire.Error { return s.checkStagedBase(arrival) },
+		checkBase: func() *wire.Error { return s.pipeline.checkStagedBase(arrival) },
 		finish: func(partIndexes []uint64) {
 			arrival.partIndexes = partIndexes
 			s.orderAppend(arrival)
@@ -91,12 +91,12 @@ func (s *Split) appendStagedEdit(arrival arrivedAppend) {
 }
 
 // checkStagedBase returns errIndexBehind, or an error if orderAppend would refuse the edit for a missing dependency.
-func (s *Split) checkStagedBase(arrival arrivedAppend) *wire.Error {
+func (p *pipeline) checkStagedBase(arrival arrivedAppend) *wire.Error {
 	if arrival.request.Parking == nil {
-		_, failure := s.checkBase(arrival.request.Edits[0], arrival)
+		_, failure := p.checkBase(arrival.request.Edits[0], arrival)
 		return failure
 	}
-	footprint, failure := s.checkParking(arrival)
+	footprint, failure := p.checkParking(arrival)
 	if footprint != nil {
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE, "the update is too large to be parked")
 	}
@@ -104,16 +104,16 @@ func (s *Split) checkStagedBase(arrival arrivedAppend) *wire.Error {
 }
 
 // reserveEdit returns the command for the next edit, which has data.
-func (s *Split) reserveEdit(data []byte) *wire.DocumentCommand {
+func (p *pipeline) reserveEdit(data []byte) *wire.DocumentCommand {
 	if !isLargeEdit(data) {
-		return s.reserveBatch(len(data) + editOverheadBytes)
+		return p.reserveBatch(len(data) + editOverheadBytes)
 	}
 	var parts []*batch
 	if !needsStaging(data) {
-		parts = s.addParts(data)
+		parts = p.addParts(data)
 	}
-	command := s.reserveBatch(maxBatchBytes + 1)
-	s.pipeline.getLastBatch().parts = parts
+	command := p.reserveBatch(maxBatchBytes + 1)
+	p.getLastBatch().parts = parts
 	return command
 }
 

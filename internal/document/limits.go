@@ -15,11 +15,11 @@ const (
 )
 
 // checkEdit returns why data cannot be the next edit.
-func (s *Split) checkEdit(data []byte, request *wire.Append) *wire.Error {
-	if failure := s.checkSnapshotGuard(request.SnapshotGuard, uint64(len(data))); failure != nil {
+func (p *pipeline) checkEdit(data []byte, request *wire.Append) *wire.Error {
+	if failure := p.checkSnapshotGuard(request.SnapshotGuard, uint64(len(data))); failure != nil {
 		return failure
 	}
-	state, isYjs := s.pipeline.state, request.Flags&wire.FlagYjs != 0
+	state, isYjs := p.state, request.Flags&wire.FlagYjs != 0
 	switch {
 	case needsStaging(data) && (!isYjs || len(request.Edits) > 1 || len(data) > service.MaxDocumentBytes):
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_EDIT_TOO_LARGE,
@@ -35,29 +35,29 @@ func (s *Split) checkEdit(data []byte, request *wire.Append) *wire.Error {
 	contentBytes := getContentBytes(state) + uint64(len(data))
 	if contentBytes <= service.MaxDocumentBytes ||
 		contentBytes <= maxBytesWithDeletions && yjs.IsDeletion(data) ||
-		contentBytes <= maxBytesBeforeCompaction && s.fitsWhenCompacted(request.CompactedSize) {
+		contentBytes <= maxBytesBeforeCompaction && p.fitsWhenCompacted(request.CompactedSize) {
 		return nil
 	}
 	return newSizeError(contentBytes)
 }
 
 // fitsWhenCompacted adds the edits that the gateway has not seen to the size that it has computed.
-func (s *Split) fitsWhenCompacted(size *wire.CompactedSize) bool {
-	if size == nil || size.Seq < max(s.pipeline.state.SnapshotSeq, 1) || size.Seq > s.state.Seq {
+func (p *pipeline) fitsWhenCompacted(size *wire.CompactedSize) bool {
+	if size == nil || size.Seq < max(p.state.SnapshotSeq, 1) || size.Seq > p.split.state.Seq {
 		return false
 	}
-	compacted := s.pipeline.state.CloneVT()
-	s.compactState(compacted, &wire.Snapshot{Seq: size.Seq})
+	compacted := p.state.CloneVT()
+	p.split.content.compactState(compacted, &wire.Snapshot{Seq: size.Seq})
 	return getContentBytes(compacted)+size.SizeBytes <= service.MaxDocumentBytes
 }
 
 // checkSnapshotSize takes the document's size with snapshot.
-func (s *Split) checkSnapshotSize(snapshot *wire.Snapshot, contentBytes uint64) *wire.Error {
+func (p *pipeline) checkSnapshotSize(snapshot *wire.Snapshot, contentBytes uint64) *wire.Error {
 	limit := uint64(service.MaxDocumentBytes)
 	if snapshot.Source != nil {
 		limit = maxBytesWithDeletions
 	}
-	if uint64(len(snapshot.Data)) > limit || contentBytes > max(limit, getContentBytes(s.pipeline.state)) {
+	if uint64(len(snapshot.Data)) > limit || contentBytes > max(limit, getContentBytes(p.state)) {
 		return newSizeError(contentBytes)
 	}
 	return nil

@@ -18,16 +18,16 @@ const minOmittedBytes = 4 << 10
 
 // NewContentOmitter returns the function that omits content from an encoded log entry, for a node that has
 // read the document after the seq after. It returns nil unless that read was of the whole document.
-func (s *Split) NewContentOmitter(after uint64) func(*wire.KeyValue) {
-	if after > 0 && after >= s.state.SnapshotSeq || s.ContentBytes() < minOmittedBytes {
+func (c *Content) NewContentOmitter(after uint64) func(*wire.KeyValue) {
+	if after > 0 && after >= c.state.SnapshotSeq || getContentBytes(c.state) < minOmittedBytes {
 		return nil
 	}
-	o := &omitter{split: s, snapshotIndex: s.state.SnapshotIndex, endSeq: s.state.Seq, parts: map[uint64]*wire.Omission{}}
-	for _, large := range s.state.LargeEdits {
+	o := &omitter{content: c, snapshotIndex: c.state.SnapshotIndex, endSeq: c.state.Seq, parts: map[uint64]*wire.Omission{}}
+	for _, large := range c.state.LargeEdits {
 		o.addParts(large.PartIndexes, large.SizeBytes, 0, large.Seq-1)
 	}
 	if o.snapshotIndex != 0 {
-		_, command := s.readCommand(o.snapshotIndex)
+		_, command := c.readCommand(o.snapshotIndex)
 		o.addParts(command.PartIndexes, command.PartBytes, o.snapshotIndex, command.Snapshot.Seq)
 	}
 	return o.omitContent
@@ -35,7 +35,7 @@ func (s *Split) NewContentOmitter(after uint64) func(*wire.KeyValue) {
 
 // omitter omits what the document had when the transfer started, unless a snapshot has replaced it since.
 type omitter struct {
-	split                 *Split
+	content               *Content
 	snapshotIndex, endSeq uint64
 	// parts holds the position of each part in the content, by its log index.
 	parts map[uint64]*wire.Omission
@@ -48,7 +48,7 @@ func (o *omitter) addParts(indexes []uint64, totalBytes, snapshotIndex, seq uint
 }
 
 func (o *omitter) omitContent(pair *wire.KeyValue) {
-	if o.split.state.SnapshotIndex != o.snapshotIndex {
+	if o.content.state.SnapshotIndex != o.snapshotIndex {
 		return
 	}
 	entry := disk.Decode[wire.Entry](pair.Value)
@@ -63,7 +63,7 @@ func (o *omitter) omitContent(pair *wire.KeyValue) {
 	case entry.Index == o.snapshotIndex && len(command.Snapshot.Data) > 0:
 		omission = &wire.Omission{SnapshotIndex: entry.Index, Seq: command.Snapshot.Seq, DataBytes: uint32(len(command.Snapshot.Data))}
 		command.Snapshot.Data = nil
-	case editCount > 0 && command.LargeEdit == nil && command.PreviousSeq >= o.split.state.SnapshotSeq && command.PreviousSeq+editCount <= o.endSeq:
+	case editCount > 0 && command.LargeEdit == nil && command.PreviousSeq >= o.content.state.SnapshotSeq && command.PreviousSeq+editCount <= o.endSeq:
 		omission, command.Edits = &wire.Omission{EditCount: uint32(editCount)}, nil
 	default:
 		return

@@ -86,8 +86,8 @@ func (s *Split) ReleaseParked() {
 }
 
 // checkParking returns the footprint of the update of a parking append if that lacks a dependency, and otherwise nil.
-func (s *Split) checkParking(arrival arrivedAppend) (*yjs.Footprint, *wire.Error) {
-	if err := s.env.ClusterVersion.CheckFeature("parking a Yjs update"); err != nil {
+func (p *pipeline) checkParking(arrival arrivedAppend) (*yjs.Footprint, *wire.Error) {
+	if err := p.split.env.ClusterVersion.CheckFeature("parking a Yjs update"); err != nil {
 		return nil, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
 	}
 	parsed, err := arrival.getFootprint(arrival.request.Edits[0])
@@ -98,7 +98,7 @@ func (s *Split) checkParking(arrival arrivedAppend) (*yjs.Footprint, *wire.Error
 	if err := requireVector(footprint, arrival.request.Parking.RequiredStateVector); err != nil {
 		return nil, wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "required_state_vector is an %v", err)
 	}
-	switch hasDependencies, isKnown := s.getIndex().decide(footprint, (*yjs.Frontier).HasDependencies); {
+	switch hasDependencies, isKnown := p.split.getIndex().decide(footprint, (*yjs.Frontier).HasDependencies); {
 	case !isKnown:
 		return nil, errIndexBehind
 	case hasDependencies:
@@ -109,15 +109,15 @@ func (s *Split) checkParking(arrival arrivedAppend) (*yjs.Footprint, *wire.Error
 }
 
 // parkAppend takes the first attempt of a parking append that has no edit yet. Without either result, it is an ordinary append.
-func (s *Split) parkAppend(arrival arrivedAppend) (isParked bool, failure *wire.Error) {
-	request, p := arrival.request, s.pipeline
-	if p.state.ParkedBytes > 0 && s.env.ClusterVersion.IsFinalized() && s.getIndex().parking.hasUpdate(request.ClientId) {
+func (p *pipeline) parkAppend(arrival arrivedAppend) (isParked bool, failure *wire.Error) {
+	request := arrival.request
+	if p.state.ParkedBytes > 0 && p.split.env.ClusterVersion.IsFinalized() && p.split.getIndex().parking.hasUpdate(request.ClientId) {
 		return true, nil
 	}
-	if failure := s.checkEdit(request.Edits[0], request); failure != nil {
+	if failure := p.checkEdit(request.Edits[0], request); failure != nil {
 		return false, failure
 	}
-	footprint, failure := s.checkParking(arrival)
+	footprint, failure := p.checkParking(arrival)
 	if footprint == nil {
 		return false, failure
 	}
@@ -128,7 +128,7 @@ func (s *Split) parkAppend(arrival arrivedAppend) (isParked bool, failure *wire.
 	if failure := u.checkLimits(update, footprint); failure != nil {
 		return false, failure
 	}
-	command := s.reserveBatch(update.SizeVT() + editOverheadBytes)
+	command := p.reserveBatch(update.SizeVT() + editOverheadBytes)
 	p.addFlags(command, getAddedFlags(request.Flags, p.state.Flags, p.state.Seq == 0))
 	p.addParkedUpdate(command, update)
 	u.updates, u.footprints, u.awaited = append(u.updates, update), append(u.footprints, footprint), nil
@@ -179,9 +179,9 @@ func (u *parkedUpdates) releaseUpdate(update *wire.ParkedUpdate, footprint *yjs.
 	s := u.index.split
 	// A backup may have both the parked update and, in a later page, its edit.
 	if author := s.clients.findClient(update.ClientId); author.getNextClientSeq() == 1 {
-		s.acceptEdit(author, &wire.Edit{ClientSeq: 1, Subject: update.Subject, Data: update.Data}, footprint, nil)
+		s.pipeline.acceptEdit(author, &wire.Edit{ClientSeq: 1, Subject: update.Subject, Data: update.Data}, footprint, nil)
 	} else {
-		s.reserveBatch(editOverheadBytes)
+		s.pipeline.reserveBatch(editOverheadBytes)
 	}
 	s.pipeline.state.ParkedBytes -= uint64(update.SizeVT())
 	change := s.pipeline.getParkingChange(&s.pipeline.getLastBatch().command)

@@ -22,10 +22,10 @@ const (
 )
 
 // addParts adds a batch for each part of data. The parts mean nothing until a later command lists their indexes.
-func (s *Split) addParts(data []byte) (parts []*batch) {
+func (p *pipeline) addParts(data []byte) (parts []*batch) {
 	for part := range slices.Chunk(data, partBytes) {
-		s.reserveBatch(max(len(part), maxBatchBytes+1)).SnapshotPart = part
-		parts = append(parts, s.pipeline.getLastBatch())
+		p.reserveBatch(max(len(part), maxBatchBytes+1)).SnapshotPart = part
+		parts = append(parts, p.getLastBatch())
 	}
 	return parts
 }
@@ -45,10 +45,10 @@ func getPartBytes(totalBytes uint64, partCount int) int {
 }
 
 // readPart returns the part with the byte at offset.
-func (s *Split) readPart(partIndexes []uint64, totalBytes uint64, offset int) ([]byte, *wire.Fragment) {
+func (c *Content) readPart(partIndexes []uint64, totalBytes uint64, offset int) ([]byte, *wire.Fragment) {
 	sizeBytes := getPartBytes(totalBytes, len(partIndexes))
 	expectedIndex := partIndexes[offset/sizeBytes]
-	index, part := s.readCommand(expectedIndex)
+	index, part := c.readCommand(expectedIndex)
 	if index != expectedIndex {
 		panic(fmt.Sprintf("the part at log index %d is missing", expectedIndex))
 	}
@@ -64,19 +64,19 @@ type proposalPacer struct {
 }
 
 // admitProposal reports whether a batch of sizeBytes may be proposed now. If not, it schedules a flush.
-func (s *Split) admitProposal(sizeBytes int) bool {
-	p, now := &s.pipeline.pacer, s.env.Clock.Now()
-	if p.idleAt >= now+partInterval {
-		if p.timer == nil {
-			p.timer = s.env.Clock.NewTimer(s.log.ScheduleFlush)
+func (p *pipeline) admitProposal(sizeBytes int) bool {
+	pacer, now := &p.pacer, p.split.env.Clock.Now()
+	if pacer.idleAt >= now+partInterval {
+		if pacer.timer == nil {
+			pacer.timer = p.split.env.Clock.NewTimer(p.split.log.ScheduleFlush)
 		}
-		p.timer.RunWithin(p.idleAt - now)
+		pacer.timer.RunWithin(pacer.idleAt - now)
 		return false
 	}
-	if p.timer != nil {
+	if pacer.timer != nil {
 		now -= maxPacingCredit
 	}
-	p.idleAt = max(p.idleAt, now) + partInterval*time.Duration(sizeBytes)/partBytes
+	pacer.idleAt = max(pacer.idleAt, now) + partInterval*time.Duration(sizeBytes)/partBytes
 	return true
 }
 

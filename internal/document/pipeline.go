@@ -18,8 +18,10 @@ const (
 	editOverheadBytes = 128
 )
 
-// pipeline holds the commands that the owner has accepted in its epoch and not yet answered.
+// pipeline holds the commands that the owner has accepted in its epoch and not yet answered, and decides
+// which ones may follow them.
 type pipeline struct {
+	split *Split
 	epoch wire.EpochStart
 	// firstSeq is the first seq that the epoch orders.
 	firstSeq uint64
@@ -88,7 +90,7 @@ func (b *batch) finishWaiters(isApplied bool) {
 func (s *Split) getPipeline() *pipeline {
 	if s.pipeline == nil {
 		s.pipeline = &pipeline{
-			epoch: wire.EpochStart{Epoch: s.log.Term(), OwnerSite: s.env.Self.Site}, firstSeq: s.state.Seq + 1, state: s.state.CloneVT(),
+			split: s, epoch: wire.EpochStart{Epoch: s.log.Term(), OwnerSite: s.env.Self.Site}, firstSeq: s.state.Seq + 1, state: s.state.CloneVT(),
 		}
 		s.pipeline.batches = s.pipeline.inlineBatches[:0]
 	}
@@ -96,8 +98,7 @@ func (s *Split) getPipeline() *pipeline {
 }
 
 // reserveBatch returns the unproposed batch to which a command of sizeBytes is added.
-func (s *Split) reserveBatch(sizeBytes int) *wire.DocumentCommand {
-	p := s.pipeline
+func (p *pipeline) reserveBatch(sizeBytes int) *wire.DocumentCommand {
 	last := len(p.batches) - 1
 	if last < p.proposedCount || p.batches[last].sizeBytes+sizeBytes > maxBatchBytes || p.batches[last].command.Snapshot != nil {
 		p.batches = append(p.batches, p.newBatch())
@@ -105,7 +106,7 @@ func (s *Split) reserveBatch(sizeBytes int) *wire.DocumentCommand {
 			clear(p.inlineBatches[:]) // batches has left it.
 		}
 		last++
-		s.log.ScheduleFlush()
+		p.split.log.ScheduleFlush()
 	}
 	p.batches[last].sizeBytes += sizeBytes
 	p.sizeBytes += sizeBytes
@@ -125,7 +126,7 @@ func (p *pipeline) checkCapacity() *wire.Error {
 func (s *Split) Flush() {
 	for p := s.pipeline; p != nil && p.proposedCount < len(p.batches); p = s.pipeline {
 		next := p.batches[p.proposedCount]
-		if !s.admitProposal(next.sizeBytes) {
+		if !s.pipeline.admitProposal(next.sizeBytes) {
 			return
 		}
 		if p.proposedCount++; p.proposedCount == len(p.batches) {

@@ -104,7 +104,7 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 		state.SnapshotBytes = uint64(len(snapshot.Data))
 	}
 	state.Restore = copyWithoutPart(request)
-	command := s.reserveBatch(maxBatchBytes + part.SizeVT())
+	command := s.pipeline.reserveBatch(maxBatchBytes + part.SizeVT())
 	command.Restore, command.Edits = state.Restore.CloneVT(), part.Edits
 	pipeline.addFlags(command, part.Flags)
 	for _, update := range part.ParkedUpdates {

@@ -59,8 +59,8 @@ func (t *clientTable) applyRetention(author *client) bool {
 }
 
 // getKnownSeq returns 0 also for a seq that the document has not reached, which proves nothing.
-func (s *Split) getKnownSeq(request *wire.Append) uint64 {
-	if request.GetKnownSeq() > s.pipeline.state.Seq {
+func (p *pipeline) getKnownSeq(request *wire.Append) uint64 {
+	if request.GetKnownSeq() > p.state.Seq {
 		return 0
 	}
 	return request.GetKnownSeq()
@@ -70,20 +70,20 @@ func (s *Split) getKnownSeq(request *wire.Append) uint64 {
 //
 // A client without known_seq may be the first release's library, which needs the ack of every retry. An anonymous
 // append with a known_seq of 0 must keep its window, because its gateway may replace that value in a retry.
-func (s *Split) allowsRetention(author *client, request *wire.Append) bool {
+func (p *pipeline) allowsRetention(author *client, request *wire.Append) bool {
 	if service.IsRequestClientID(author.id) {
-		return request.IsAnonymous && s.getKnownSeq(request) > 0
+		return request.IsAnonymous && p.getKnownSeq(request) > 0
 	}
 	return request.KnownSeq != nil
 }
 
 // checkUnknownClient returns why the edit clientSeq of author, which has no window, may not be new.
-func (s *Split) checkUnknownClient(author *client, clientSeq uint64, request *wire.Append) *wire.Error {
-	knownSeq, forgottenSeq := s.getKnownSeq(request), s.clients.getForgottenSeq(author.id)
+func (p *pipeline) checkUnknownClient(author *client, clientSeq uint64, request *wire.Append) *wire.Error {
+	knownSeq, forgottenSeq := p.getKnownSeq(request), p.split.clients.getForgottenSeq(author.id)
 	switch {
 	case service.IsRequestClientID(author.id) && request.IsAnonymous:
 		// A late attempt with a known_seq of 0 is refused from the first step on, when forgottenSeq is still 0.
-		if s.state.ClientRetention.GetExpiredRequests() == nil {
+		if p.split.state.ClientRetention.GetExpiredRequests() == nil {
 			return nil
 		}
 	case forgottenSeq == 0:
@@ -93,7 +93,7 @@ func (s *Split) checkUnknownClient(author *client, clientSeq uint64, request *wi
 	case clientSeq > 1 && !request.IsFirstUnacknowledged && (request.AllowsAlias || request.RefusesAlias):
 		// The edit has overtaken an earlier one of its session, which sends it again after the gap is reported.
 		return nil
-	case clientSeq > 1 && !s.canResumeWindow(author, request):
+	case clientSeq > 1 && !p.canResumeWindow(author, request):
 		return newExpiryError(author, forgottenSeq)
 	case request.KnownSeq == nil:
 		// Nothing distinguishes this edit from the first one of a new client, which must not be refused for ever.
@@ -101,7 +101,7 @@ func (s *Split) checkUnknownClient(author *client, clientSeq uint64, request *wi
 	}
 	if knownSeq == 0 {
 		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"known_seq is %d, and a document with this many clients needs a recent one, such as %d", request.GetKnownSeq(), s.state.Seq)
+			"known_seq is %d, and a document with this many clients needs a recent one, such as %d", request.GetKnownSeq(), p.split.state.Seq)
 		failure.RetryAfterMs = 1
 		return failure
 	}
@@ -117,31 +117,31 @@ func newExpiryError(author *client, forgottenSeq uint64) *wire.Error {
 }
 
 // canResumeWindow reports whether request may continue an expired window of author, if its known_seq is recent.
-func (s *Split) canResumeWindow(author *client, request *wire.Append) bool {
-	return request.IsFirstUnacknowledged && request.KnownSeq != nil && s.clients.getForgottenSeq(author.id) > 0
+func (p *pipeline) canResumeWindow(author *client, request *wire.Append) bool {
+	return request.IsFirstUnacknowledged && request.KnownSeq != nil && p.split.clients.getForgottenSeq(author.id) > 0
 }
 
 // proposeRetention adds a step of the watermarks to command, if one is due and none is in the pipeline.
-func (s *Split) proposeRetention(command *wire.DocumentCommand) {
-	counts, state := &s.clients.counts, s.pipeline.state
-	isExpiryDue := counts.StartedCount >= expiryStepCount && s.env.Clock.Now() >= s.pipeline.nextExpiryAt
-	if counts.UntrimmedCount < trimStepCount && !isExpiryDue || getStepSeq(state.ClientRetention) > getStepSeq(s.state.ClientRetention) {
+func (p *pipeline) proposeRetention(command *wire.DocumentCommand) {
+	counts, state := &p.split.clients.counts, p.state
+	isExpiryDue := counts.StartedCount >= expiryStepCount && p.split.env.Clock.Now() >= p.nextExpiryAt
+	if counts.UntrimmedCount < trimStepCount && !isExpiryDue || getStepSeq(state.ClientRetention) > getStepSeq(p.split.state.ClientRetention) {
 		return
 	}
-	next := s.copyRetention()
+	next := p.copyRetention()
 	if counts.UntrimmedCount >= trimStepCount {
 		next.Trimmed = &wire.Watermark{Seq: next.Trimmed.GetNextSeq(), NextSeq: state.Seq}
 	}
 	if isExpiryDue {
-		s.pipeline.nextExpiryAt = s.env.Clock.Now() + minExpiryInterval
+		p.nextExpiryAt = p.split.env.Clock.Now() + minExpiryInterval
 		next.ExpiredRequests = &wire.Watermark{Seq: next.ExpiredRequests.GetNextSeq(), NextSeq: state.Seq}
 	}
 	state.ClientRetention, command.ClientRetention = next, next
 }
 
 // copyRetention returns the watermarks at the end of the pipeline, for a command that changes them.
-func (s *Split) copyRetention() *wire.ClientRetention {
-	return cmp.Or(s.pipeline.state.ClientRetention.CloneVT(), &wire.ClientRetention{})
+func (p *pipeline) copyRetention() *wire.ClientRetention {
+	return cmp.Or(p.state.ClientRetention.CloneVT(), &wire.ClientRetention{})
 }
 
 // getStepSeq returns the document's seq at the last step of a watermark.

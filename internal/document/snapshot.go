@@ -36,18 +36,18 @@ func (s *Split) SnapshotFenceCount() uint64 { return getOtherCount(s.state.Fence
 func (s *Split) SnapshotIndex() uint64 { return s.state.SnapshotIndex }
 
 // hasSnapshotSince reports whether the owner has accepted a snapshot after the one at snapshotIndex.
-func (s *Split) hasSnapshotSince(snapshotIndex uint64) bool {
-	return snapshotIndex != s.state.SnapshotIndex || slices.ContainsFunc(s.pipeline.batches, func(b *batch) bool { return b.command.Snapshot != nil })
+func (p *pipeline) hasSnapshotSince(snapshotIndex uint64) bool {
+	return snapshotIndex != p.split.state.SnapshotIndex || slices.ContainsFunc(p.batches, func(b *batch) bool { return b.command.Snapshot != nil })
 }
 
 // isSuperseded reports whether a snapshot of at least base.Seq was accepted after the client read base, which may be nil.
 // That stays true for every attempt of a request once one has succeeded, so its success needs no fence (I11).
-func (s *Split) isSuperseded(base *wire.SnapshotBase) bool {
-	return base != nil && s.pipeline.state.SnapshotSeq >= base.Seq && s.hasSnapshotSince(base.SnapshotIndex)
+func (p *pipeline) isSuperseded(base *wire.SnapshotBase) bool {
+	return base != nil && p.state.SnapshotSeq >= base.Seq && p.hasSnapshotSince(base.SnapshotIndex)
 }
 
 func (s *Split) acceptSnapshot(snapshot *wire.Snapshot, partIndexes []uint64, next *wire.DocumentState) {
-	command := s.reserveBatch(min(len(snapshot.Data), partBytes) + editOverheadBytes)
+	command := s.pipeline.reserveBatch(min(len(snapshot.Data), partBytes) + editOverheadBytes)
 	setSnapshot(command, snapshot, partIndexes)
 	s.pipeline.state = next
 	s.pipeline.index.recordSnapshot(command)
@@ -67,11 +67,11 @@ func (s *Split) acceptSnapshot(snapshot *wire.Snapshot, partIndexes []uint64, ne
 
 // checkSource refuses a compaction that may lack content: that of a snapshot which it has not read, or
 // deleted content that the document now keeps.
-func (s *Split) checkSource(source *wire.CompactionSource) *wire.Error {
+func (p *pipeline) checkSource(source *wire.CompactionSource) *wire.Error {
 	if source == nil {
 		return nil
 	}
-	if !s.hasSnapshotSince(source.SnapshotIndex) && source.Flags == s.pipeline.state.Flags {
+	if !p.hasSnapshotSince(source.SnapshotIndex) && source.Flags == p.state.Flags {
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, "the document's snapshot or flags have changed since the compaction read them")
@@ -90,13 +90,13 @@ func (s *Split) validateSnapshot(snapshot *wire.Snapshot) (*wire.DocumentState, 
 		return nil, failure
 	}
 	pipeline := s.getPipeline()
-	if failure := s.checkSource(snapshot.Source); failure != nil {
+	if failure := s.pipeline.checkSource(snapshot.Source); failure != nil {
 		return nil, failure
 	}
 	if snapshot.Seq == 0 || snapshot.Seq < pipeline.state.SnapshotSeq {
 		return nil, nil
 	}
-	if s.isSuperseded(snapshot.Base) {
+	if s.pipeline.isSuperseded(snapshot.Base) {
 		if snapshot.Seq > pipeline.state.SnapshotSeq {
 			return nil, wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, "another snapshot was written at seq %d", snapshot.Base.Seq)
 		}
@@ -106,16 +106,16 @@ func (s *Split) validateSnapshot(snapshot *wire.Snapshot) (*wire.DocumentState, 
 		return nil, failure
 	}
 	next := pipeline.state.CloneVT()
-	s.compactState(next, snapshot)
-	if failure := s.checkSnapshotSize(snapshot, getContentBytes(next)); failure != nil {
+	s.content.compactState(next, snapshot)
+	if failure := s.pipeline.checkSnapshotSize(snapshot, getContentBytes(next)); failure != nil {
 		return nil, failure
 	}
 	return next, nil
 }
 
 // compactState adds snapshot to state, and returns the index of the first log entry that it needs.
-func (s *Split) compactState(state *wire.DocumentState, snapshot *wire.Snapshot) uint64 {
-	index, command := s.readCommand(s.findIndex(snapshot.Seq))
+func (c *Content) compactState(state *wire.DocumentState, snapshot *wire.Snapshot) uint64 {
+	index, command := c.readCommand(c.findIndex(snapshot.Seq))
 	state.SnapshotSeq = snapshot.Seq
 	state.SnapshotBytes = uint64(len(snapshot.Data))
 	state.CompactedBytes = command.PreviousBytes
@@ -127,7 +127,7 @@ func (s *Split) compactState(state *wire.DocumentState, snapshot *wire.Snapshot)
 
 func (s *Split) applySnapshot(index uint64, command *wire.DocumentCommand) {
 	s.state.SnapshotIndex, s.state.IsSnapshotOpaque = index, command.Snapshot.IsOpaque
-	firstNeededIndex := s.compactState(&s.state, command.Snapshot)
+	firstNeededIndex := s.content.compactState(&s.state, command.Snapshot)
 	if len(command.PartIndexes) > 0 {
 		s.state.SnapshotBytes = command.PartBytes
 		firstNeededIndex = min(firstNeededIndex, command.PartIndexes[0])

@@ -48,7 +48,8 @@ type Values interface {
 	Scan(start, end string, visit func(name, value []byte) bool)
 }
 
-// Split is one replica's copy of a document. Its request methods are for the owner only.
+// Split is one replica's copy of a document. Its request methods are for the owner only, and leave the decisions about
+// new commands to its pipeline.
 type Split struct {
 	log    Log
 	values Values
@@ -57,15 +58,16 @@ type Split struct {
 	publish func(*wire.Page)
 	state   wire.DocumentState
 	clients clientTable
+	content Content
 	// pipeline is nil unless the owner has accepted a command in its epoch.
-	pipeline    *pipeline
-	lastScanEnd scanEnd
+	pipeline *pipeline
 }
 
 // New loads a split from its last checkpoint.
 func New(log Log, values Values, env *host.Environment, publish func(*wire.Page)) *Split {
 	stored, hasCheckpoint := values.Get(stateName)
 	s := &Split{log: log, values: values, env: env, publish: publish, clients: clientTable{values: values}}
+	s.content = Content{log: log, state: &s.state}
 	s.state.ClientCounts = &s.clients.counts
 	disk.DecodeInto(&s.state, stored)
 	s.clients.state, s.clients.absentMask = &s.state, s.state.AbsentClientMask
@@ -77,6 +79,9 @@ func New(log Log, values Values, env *host.Environment, publish func(*wire.Page)
 
 // Seq returns the seq of the last applied edit.
 func (s *Split) Seq() uint64 { return s.state.Seq }
+
+// Content returns the reader of the applied snapshot and edits.
+func (s *Split) Content() *Content { return &s.content }
 
 // ContentBytes returns the size of the snapshot and of the edits after it.
 func (s *Split) ContentBytes() uint64 { return getContentBytes(&s.state) }

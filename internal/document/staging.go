@@ -96,7 +96,7 @@ func (t *staging) redirectRequests() {
 
 func (s *Split) writeNextParts(current *staging, remaining []byte) {
 	stepBytes := min(len(remaining), stagingStepBytes)
-	parts := s.addParts(remaining[:stepBytes])
+	parts := s.pipeline.addParts(remaining[:stepBytes])
 	s.awaitPipeline(waiterFunc(func(isApplied bool) {
 		current.partIndexes = appendIndexes(current.partIndexes, parts)
 		switch {

@@ -74,7 +74,7 @@ func (s *Split) runRebuildStep() {
 		return
 	}
 	editCount := min(rebuild.editCount, rebuild.endSeq-s.state.SnapshotSeq)
-	edits := s.readLoggedEdits(rebuild.endSeq-editCount, rebuild.endSeq)
+	edits := s.content.readLoggedEdits(rebuild.endSeq-editCount, rebuild.endSeq)
 	if edits == nil {
 		rebuild.editCount = max(editCount/2, 1)
 		return
@@ -84,15 +84,15 @@ func (s *Split) runRebuildStep() {
 	if len(histories) == 0 && rebuild.endSeq > s.state.SnapshotSeq {
 		return
 	}
-	command, next := s.reserveBatch(maxBatchBytes+1+len(histories)*editOverheadBytes), s.copyRetention()
+	command, next := s.pipeline.reserveBatch(maxBatchBytes+1+len(histories)*editOverheadBytes), s.pipeline.copyRetention()
 	next.Expired = &wire.Watermark{Seq: rebuild.endSeq}
 	p.state.ClientRetention, command.ClientRetention, command.RebuiltClients = next, next, histories
 }
 
 // readLoggedEdits returns the edits after the seq after up to endSeq, or nil if they exceed maxRebuildBytes.
-func (s *Split) readLoggedEdits(after, endSeq uint64) (edits []*wire.Edit) {
+func (c *Content) readLoggedEdits(after, endSeq uint64) (edits []*wire.Edit) {
 	sizeBytes := 0
-	s.log.ScanCommands(s.findIndex(after), func(entry *wire.Entry) bool {
+	c.log.ScanCommands(c.findIndex(after), func(entry *wire.Entry) bool {
 		for _, edit := range disk.Decode[wire.DocumentCommand](entry.Data).Edits {
 			if edit.Seq > after && edit.Seq <= endSeq {
 				edits = append(edits, edit)

@@ -105,10 +105,9 @@ func (p *pipeline) stopIndex() {
 // checkBase returns the footprint of data, or nil if no index needs it, and why data cannot be the next edit.
 //
 // Plain sessions set no flag, so a document without one counts as a Yjs document while it holds nothing else.
-func (s *Split) checkBase(data []byte, arrival arrivedAppend) (*yjs.Footprint, *wire.Error) {
-	p := s.pipeline
+func (p *pipeline) checkBase(data []byte, arrival arrivedAppend) (*yjs.Footprint, *wire.Error) {
 	isFlagged := (p.state.Flags|arrival.request.Flags)&wire.FlagYjs != 0
-	if !isFlagged && p.hasOtherData && p.index == nil || len(data) == 0 || !s.env.ClusterVersion.IsFinalized() {
+	if !isFlagged && p.hasOtherData && p.index == nil || len(data) == 0 || !p.split.env.ClusterVersion.IsFinalized() {
 		return nil, nil
 	}
 	footprint, err := arrival.getFootprint(data)
@@ -116,11 +115,11 @@ func (s *Split) checkBase(data []byte, arrival arrivedAppend) (*yjs.Footprint, *
 		p.hasOtherData = true // checkEdit and the gateways refuse what a flagged document cannot take.
 		return nil, nil
 	}
-	isIndexDue := footprint.HasInsertions() && (isLargeEdit(data) || p.state.Seq >= s.state.YjsCheckpointSeq+maxUnindexedEditCount)
+	isIndexDue := footprint.HasInsertions() && (isLargeEdit(data) || p.state.Seq >= p.split.state.YjsCheckpointSeq+maxUnindexedEditCount)
 	if p.index == nil && !footprint.IsReplacement() && !isIndexDue {
 		return nil, nil
 	}
-	x := s.getIndex()
+	x := p.split.getIndex()
 	if !footprint.IsReplacement() && x.frontier.CountPendingRuns() < maxPendingRunCount {
 		if x.seq < p.state.Seq {
 			x.timer.RunWithin(stepInterval)
@@ -213,10 +212,10 @@ func (x *yjsIndex) readNext() {
 	case x.large != nil:
 		x.readLargeContent()
 	case x.seq < s.state.SnapshotSeq || x.seq == s.pipeline.state.Seq:
-		page, fragment := s.ReadSnapshot(s.state.SnapshotIndex, 0)
+		page, fragment := s.content.ReadSnapshot(s.state.SnapshotIndex, 0)
 		x.addContent(page.Snapshot.Seq, page.SnapshotIndex, page.Snapshot.Data, fragment)
 	case x.seq < s.state.Seq:
-		page, fragment := s.ReadEdits(x.seq, s.state.Seq, 0)
+		page, fragment := s.content.ReadEdits(x.seq, s.state.Seq, 0)
 		x.addEdits(page.Edits, fragment)
 	default:
 		for _, accepted := range s.pipeline.batches {
@@ -251,7 +250,7 @@ func (x *yjsIndex) addContent(seq, snapshotIndex uint64, data []byte, fragment *
 }
 
 func (x *yjsIndex) readLargeContent() {
-	s, large := x.split, x.large
+	large := x.large
 	if large.scan != nil {
 		if large.scan.Advance() {
 			footprint, _ := large.scan.Finish() // What is no Yjs update has no elements.
@@ -261,7 +260,7 @@ func (x *yjsIndex) readLargeContent() {
 		return
 	}
 	for endOffset := min(len(large.data)+indexStepBytes, large.totalBytes); large.data != nil && len(large.data) < endOffset; {
-		part := large.readPart(s)
+		part := large.readPart(&x.split.content)
 		if part == nil {
 			x.large = nil
 			return
@@ -274,12 +273,12 @@ func (x *yjsIndex) readLargeContent() {
 }
 
 // readPart returns the part after data, or nil if a snapshot has replaced the content.
-func (c *largeContent) readPart(s *Split) []byte {
+func (c *largeContent) readPart(content *Content) []byte {
 	if c.snapshotIndex != 0 {
-		page, _ := s.ReadSnapshot(c.snapshotIndex, len(c.data))
+		page, _ := content.ReadSnapshot(c.snapshotIndex, len(c.data))
 		return page.GetSnapshot().GetData()
 	}
-	if page, _ := s.ReadEdits(c.seq-1, c.seq, len(c.data)); page != nil {
+	if page, _ := content.ReadEdits(c.seq-1, c.seq, len(c.data)); page != nil {
 		return page.Edits[0].Data
 	}
 	return nil

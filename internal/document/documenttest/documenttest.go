@@ -110,9 +110,9 @@ func (g *Group) ListParked() []*wire.ParkedUpdate {
 // ListEdits returns the applied edits after the seq after, which is at least that of the snapshot.
 func (g *Group) ListEdits(after uint64) (edits []*wire.Edit) {
 	for endSeq := g.Split.Seq(); after < endSeq; after = edits[len(edits)-1].Seq {
-		page, fragment := g.Split.ReadEdits(after, endSeq, 0)
+		page, fragment := g.Split.Content().ReadEdits(after, endSeq, 0)
 		for first := page.Edits[0]; uint64(len(first.Data)) < fragment.GetTotalBytes(); {
-			next, _ := g.Split.ReadEdits(after, endSeq, len(first.Data))
+			next, _ := g.Split.Content().ReadEdits(after, endSeq, len(first.Data))
 			first.Data = append(first.Data, next.Edits[0].Data...)
 		}
 		edits = append(edits, page.Edits...)

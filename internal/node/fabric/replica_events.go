@@ -32,9 +32,9 @@ func (w wiring) ReadReplica(key string, start cache.Position, endSeq uint64) (pa
 	replica.TryRead(func() {
 		split, _ := replica.StateMachine().(*document.Split)
 		if start.SnapshotIndex != 0 {
-			page, fragment = split.ReadSnapshot(start.SnapshotIndex, start.Offset)
+			page, fragment = split.Content().ReadSnapshot(start.SnapshotIndex, start.Offset)
 		} else {
-			page, fragment = split.ReadEdits(start.Seq, endSeq, start.Offset)
+			page, fragment = split.Content().ReadEdits(start.Seq, endSeq, start.Offset)
 		}
 	})
 	return page, fragment
@@ -208,7 +208,7 @@ func (w wiring) ChooseFollowers(key string, count int, holders []*wire.Node) []*
 func (w wiring) NewContentOmitter(replica *replication.Replica, peer *link.Peer) (omit func(*wire.KeyValue), lastOmittedSeq uint64) {
 	split, isDocument := replica.StateMachine().(*document.Split)
 	if after, hasRead := w.sessions.Cache().FindRecentRead(replica.Key(), peer); isDocument && hasRead {
-		return split.NewContentOmitter(after), split.Seq()
+		return split.Content().NewContentOmitter(after), split.Seq()
 	}
 	return nil, 0
 }
