@@ -1,6 +1,7 @@
 package document_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -8,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -150,6 +153,24 @@ func TestPendingInsertionsAreBounded(t *testing.T) {
 	f.requireAppend(codeOK, encodeInsertion(1, 0, "xx"), encodeInsertion(2, 1, "b"))
 }
 
+func TestReplacementThatAnEarlierReleaseStoredWithoutItsBaseIsNotServedInPart(t *testing.T) {
+	f := newUnfinalizedFixture(t)
+	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"), encodeReplacement(1, 2, "c"))
+	f.Env.ClusterVersion.Finalize()
+	var (
+		reader  yjs.Document
+		symptom error
+	)
+	for _, data := range f.listData(0) {
+		update := yjs.ParseValidUpdate(data)
+		if !reader.HasDependencies(update) {
+			symptom = errors.New("a reader applies the deletion, and keeps the insertion pending")
+		}
+		reader.Apply(update)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
 // BenchmarkAppend measures an owner's work for one edit, from the request to its application. Before finalization that
 // has no check of the base.
 func BenchmarkAppend(b *testing.B) {
@@ -179,5 +200,26 @@ func BenchmarkAppend(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkIndexWithoutCheckpoint measures the first replacement in a document whose snapshot has a million structs.
+func BenchmarkIndexWithoutCheckpoint(b *testing.B) {
+	const structCount, textBytes = 1 << 20, 20
+	snapshot := yjstest.Encode(1, structCount, 1, 0)
+	for range structCount {
+		snapshot = append(snapshot, yjstest.Encode(byte(0x04), 1, "text", strings.Repeat("x", textBytes))...)
+	}
+	snapshot = append(snapshot, 0)
+	b.SetBytes(int64(len(snapshot)))
+	for b.Loop() {
+		b.StopTimer()
+		f := newFixture(b)
+		f.requireAppend(codeOK, encodeInsertion(1, 0, "x"))
+		f.requireSnapshot(snapshot)
+		startedAt := f.Env.Clock.Now()
+		b.StartTimer()
+		f.requireAppend(codeOK, encodeReplacement(1, structCount*textBytes, "y"))
+		b.ReportMetric(float64((f.Env.Clock.Now() - startedAt).Milliseconds()), "turns")
 	}
 }

@@ -35,6 +35,32 @@ func FuzzDocument(f *testing.F) {
 	})
 }
 
+// FuzzFrontier checks that a footprint accepts what an update does, and that a stored frontier predicts what a document does.
+func FuzzFrontier(f *testing.F) {
+	f.Add(everyContentKind, encodeDeletion(7, 0, 1))
+	f.Add(encodeInsertion(8, 2, "late"), encodeInsertion(8, 0, "ab"))
+	f.Add(encodeInsertion(8, 2, "late"), everyContentKind[:20])
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		document, frontier := loadDocument(t), yjs.NewFrontier()
+		for _, data := range [][]byte{first, second} {
+			update, expectedErr := yjs.ParseUpdate(data)
+			footprint, err := yjs.NewFootprintScan(data).Finish()
+			require.Equal(t, expectedErr == nil, err == nil)
+			if err != nil {
+				continue
+			}
+			// Two contents under one ID may have different dependencies.
+			if document.Subtract(update) == update {
+				require.Equal(t, document.HasDependencies(update), frontier.HasDependencies(footprint))
+			}
+			document.Apply(update)
+			frontier.Add(footprint)
+			frontier, err = yjs.ParseFrontier(frontier.Encode())
+			require.NoError(t, err)
+		}
+	})
+}
+
 // FuzzMessage checks that every accepted payload survives encoding and parsing.
 func FuzzMessage(f *testing.F) {
 	f.Add(encode(0, 0, string(encode(1, 7, 300))))

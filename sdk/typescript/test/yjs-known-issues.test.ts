@@ -44,12 +44,11 @@ describe("a restore has lost the dependency of a stored update", () => {
   test.fails("the update is applied", () => expect(text).toBe("new"));
 });
 
-describe("the document stores a replacement without its dependency", () => {
-  beforeEach(async () => {
-    await appendUpdate(await createReplacement());
-    text = await readStoredText();
+test("a plain session cannot store a replacement without its dependency", async () => {
+  await expect(appendUpdate(await createReplacement())).rejects.toMatchObject({
+    code: "missing_yjs_dependency",
   });
-  test.fails("a provider shows all of it or nothing", () => expect(["old", "new"]).toContain(text));
+  expect(await readStoredText()).toBe("old");
 });
 
 describe("a stored update has an invalid value that a later one deletes", () => {
