@@ -97,6 +97,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 
 - [surrogate-guard.md](decisions/surrogate-guard.md): preventing the split of an emoji instead of repairing it.
 - [yjs-compaction.md](decisions/yjs-compaction.md): compacting Yjs documents in the gateway.
+- [parking.md](decisions/parking.md): checking the base of a Yjs change at the owner, and parking updates that lack a dependency.
 - [large-yjs-changes.md](decisions/large-yjs-changes.md): changes above the edit limit, and documents at the size limit.
 - [y-websocket-clients.md](decisions/y-websocket-clients.md): serving `y-websocket` clients that cannot be changed.
 - [yjs-provider-state.md](decisions/yjs-provider-state.md): what "saved" means in `YjsProvider`.

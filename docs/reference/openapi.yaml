@@ -134,7 +134,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/DocumentID"
       - $ref: "#/components/parameters/HistoryID"
-      - { name: gc, in: query, description: With false the document keeps deleted content from now on., schema: { type: boolean } }
+      - { name: gc, in: query, description: With false the document keeps deleted content from now on. The import of a state with deleted content requires this parameter., schema: { type: boolean } }
     patch:
       operationId: storeYjsUpdate
       summary: Store the new part of a Yjs update as one edit. Needs "write".

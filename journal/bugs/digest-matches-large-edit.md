@@ -15,3 +15,6 @@ Receipts of earlier releases still match. For those, the owner also compares the
 After a snapshot, 6312968's receipt is all that remains of either edit, and it is the same for both, so no fix is possible.
 
 **Test.** `TestLargeEditAndItsDigestAreNotRetriesOfEachOther` in `internal/node/fabric`. The last step of `TestLargeEditIsNotARetryOfADigestWithAReceiptOfDiskFormat3` is expected to fail.
+
+**Outcome in 0.4.0.** No ack can be proved for such a receipt, but the answer can say so. A large or an 8-byte retry that matches only a receipt of disk format 3, and whose edit has left the log,
+gets `already_applied`, which means that the bytes were not compared. The edits that an alias shares get the same check. An honest retry of that kind now learns that its edit is saved, but not its seq. The test passes.

@@ -22,3 +22,7 @@ Documents of disk format 3 have already forgotten clients. Their logs still name
 **Not fixable.** If format 3 forgot a client and a snapshot replaced its edits, no stored byte names it. Its first edit without `known_seq` is then identical to that of a new client. Refusing both would break every program that omits `known_seq` on that document for ever, so both are accepted. A second attempt did refuse both, and no new client without `known_seq` could then write to the document that 6312968 had written. The form of an ID does not help either, because the Go libraries of both releases generate the same one. `TestEditThatWasForgottenAndCompactedIsNotAppliedAgain` is expected to fail.
 
 **Test.** `TestNamedClientIsNeverForgotten`, `TestOnlyAnonymousAppendsExpire`, `TestForgottenWindowsAreRebuiltFromTheLog`, and `TestClientsThatTheSecondReleaseForgotAreRebuilt`, which opens a cluster that 6312968 wrote.
+
+**Reconsidered for 0.4.0.** The only other answer is an error for every unknown client without `known_seq`. Both present libraries omit it for a client ID that the application chooses, because they cannot know
+that the ID is new. So the error would be permanent for every such session on the document, and the stored cluster of 6312968 would no longer accept the writes that its test makes. A time limit does not help: an
+edit may stay in a browser's store for any time. The case remains.

@@ -31,3 +31,6 @@ The earlier, strict comparison [refused valid edits](false-id-conflict-for-yrs-c
 
 `TestHasConflict` and `TestHasConflictComparesDecodedValues` in `internal/format/yjs`, and "the texts … under one ID conflict" in `sdk/typescript/test/yjs-content-equality.test.ts`.
 `TestHasConflictFindsSmallDifferences` has the open case, and is expected to fail.
+
+Reconsidered for 0.4.0: either side may have passed through yrs, so neither direction of the difference proves two authors. An error would be false for every honest copy of that kind, and no retry
+could clear it, so its typing would never be stored. What a missed conflict loses is one subdocument's `meta`, under an equal GUID. The case remains.

@@ -24,3 +24,8 @@ with y-websocket clients meanwhile. It was dropped.
 ## Test
 
 The expected failure is "the document stores a replacement without its dependency" in `sdk/typescript/test/yjs-known-issues.test.ts`.
+
+## Outcome in 0.4.0
+
+The owner now [refuses such an edit](../decisions/parking.md) on every interface, and the test above is an ordinary one. What an earlier release has stored remains: its deletion has an ack and may be
+compacted, so hiding it loses text as the attempt did. `TestReplacementThatAnEarlierReleaseStoredWithoutItsBaseIsNotServedInPart` is expected to fail.
