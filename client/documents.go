@@ -15,10 +15,6 @@ type ReadOptions struct {
 	// HistoryID is that of the page from which After comes. If it is set and the document has another,
 	// the read fails with ErrHistoryLost.
 	HistoryID uint64
-	// KnownSeq is the Seq of an earlier page that this read continues.
-	//
-	// Deprecated: Every page is at least that recent.
-	KnownSeq uint64
 }
 
 // ReadResult is the answer to a read.

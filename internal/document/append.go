@@ -158,9 +158,7 @@ func (p *pipeline) checkNewEdit(author *client, clientSeq uint64, request *wire.
 		}
 	}
 	if nextClientSeq := p.split.clients.getExpectedClientSeq(author, request); clientSeq != nextClientSeq {
-		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, "client_seq is %d, and the next is %d", clientSeq, nextClientSeq)
-		failure.MayBeForeignQueue = mayBeForeignQueue(author, request)
-		return failure
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, "client_seq is %d, and the next is %d", clientSeq, nextClientSeq)
 	}
 	return nil
 }

@@ -21,10 +21,24 @@ func (t *clientTable) findAuthor(request *wire.Append) (*client, *wire.Error) {
 			return author, nil
 		}
 	}
-	if request.AllowsAlias {
-		return t.findClient(service.MakeAlias(request.ClientId, request.Subject)), nil
+	if !request.AllowsAlias {
+		return nil, service.NewClientIDTakenError(request.ClientId, request.Subject)
 	}
-	return nil, service.NewClientIDTakenError(request.ClientId, request.Subject)
+	alias := t.findClient(service.MakeAlias(request.ClientId, request.Subject))
+	if alias.getNextClientSeq() == 1 && request.Subject != "" && omitsRetryFields(request) && len(request.ClientId) == unsupportedIDBytes {
+		return nil, wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN, "client_id %q belongs to another subject, and the library of "+
+			"release 0.1.0 gets no alias: upgrade the library, or send is_first_unacknowledged", request.ClientId)
+	}
+	return alias, nil
+}
+
+// unsupportedIDBytes is the length of the IDs of release 0.1.0's browser library, which resends stored edits with the token
+// of any user. An alias would apply them twice. The library keeps them after this refusal, and deletes them after a gap.
+const unsupportedIDBytes = 16
+
+// omitsRetryFields reports whether request does not say if its client may have sent it before.
+func omitsRetryFields(request *wire.Append) bool {
+	return request.KnownSeq == nil && !request.IsFirstUnacknowledged
 }
 
 // hasAlias reports whether request continues an alias that has outlived the other subject's window.
@@ -70,36 +84,14 @@ func (t *clientTable) continuesSharedEdits(author *client, clientSeq uint64, req
 	return canRepeatSharedEdits(author, request) && clientSeq == t.findClient(request.ClientId).getSharedClientSeq()+1
 }
 
-func mayBeFirstRelease(request *wire.Append) bool {
-	return request.KnownSeq == nil && !request.IsFirstUnacknowledged
-}
-
-// mayBeForeignQueue reports whether request would start the alias author with another subject's edits.
-// The first release's library sends its stored edits with the token of any user.
-func mayBeForeignQueue(author *client, request *wire.Append) bool {
-	const generatedIDBytes = 16
-	return author.id != request.ClientId && author.getNextClientSeq() == 1 && request.Subject != "" &&
-		mayBeFirstRelease(request) && len(request.ClientId) == generatedIDBytes
-}
-
-func (c *client) hasEdit(clientSeq uint64, data []byte) bool {
-	if clientSeq >= c.getNextClientSeq() {
-		return false
-	}
-	_, failure := findRetriedReceipt(c, clientSeq, data)
-	return failure == nil
-}
-
 // checkAliasStart refuses the first edit of the alias author if it may be either a new edit or the retry of a shared one.
-// That depends on what earlier releases did not store: the first one any subject, and the second one sharedClientSeq.
+// That depends on what is not stored: any subject in disk format 2, and sharedClientSeq in disk format 3.
 func (t *clientTable) checkAliasStart(author *client, clientSeq uint64, data []byte, request *wire.Append) *wire.Error {
-	if author.id == request.ClientId || author.getNextClientSeq() > 1 || request.Subject != "" && !mayBeFirstRelease(request) {
+	if author.id == request.ClientId || author.getNextClientSeq() > 1 || request.Subject != "" && !omitsRetryFields(request) {
 		return nil
 	}
 	original := t.findClient(request.ClientId)
-	mayBeShared := clientSeq <= original.getSharedClientSeq() || original.isSharedUnknown && clientSeq < original.appliedClientSeq
-	isForeignRetry := mayBeForeignQueue(author, request) && original.hasEdit(clientSeq, data)
-	if !mayBeShared && !isForeignRetry {
+	if clientSeq > original.getSharedClientSeq() && (!original.isSharedUnknown || clientSeq >= original.appliedClientSeq) {
 		return nil
 	}
 	if _, failure := findRetriedReceipt(original, clientSeq, data); failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED {

@@ -68,7 +68,7 @@ func (p *pipeline) getKnownSeq(request *wire.Append) uint64 {
 
 // allowsRetention reports whether an edit of request leaves the window of author expirable.
 //
-// A client without known_seq may be the first release's library, which needs the ack of every retry. An anonymous
+// A client without known_seq has not said that it handles already_applied, so it needs every ack. An anonymous
 // append with a known_seq of 0 must keep its window, because its gateway may replace that value in a retry.
 func (p *pipeline) allowsRetention(author *client, request *wire.Append) bool {
 	if service.IsRequestClientID(author.id) {

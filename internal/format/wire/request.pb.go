@@ -3359,7 +3359,7 @@ type Error struct {
 	DeletionRequestId uint64 `protobuf:"fixed64,17,opt,name=deletion_request_id,json=deletionRequestId,proto3" json:"deletion_request_id,omitempty"`
 	// For FENCED: an earlier attempt of the request may have raised the count itself, and may still take effect.
 	FollowsEarlierAttempt bool `protobuf:"varint,18,opt,name=follows_earlier_attempt,json=followsEarlierAttempt,proto3" json:"follows_earlier_attempt,omitempty"`
-	// For CLIENT_SEQ_GAP: the edits may be those that another subject left in a store of the first release's library.
+	// For CLIENT_SEQ_GAP, from release 0.3.0 only: the client must get CLIENT_ID_TAKEN instead.
 	MayBeForeignQueue bool `protobuf:"varint,19,opt,name=may_be_foreign_queue,json=mayBeForeignQueue,proto3" json:"may_be_foreign_queue,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -75,13 +75,21 @@ func TestFirstReleaseNeitherDoublesNorDeletesAnotherSubjectsQueue(t *testing.T) 
 	c := newCluster(t)
 	const clientID = "0123456789abcdef"
 	require.Nil(t, c.appendAsSubject("alice", clientID, 1).Error)
-	for index, expected := range []wire.ErrorCode{wire.ErrorCode_ERROR_CODE_CLIENT_EXPIRED, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN} {
+	for index := range 2 {
 		session := &recorder{node: c.getSiteNodes(1)[0]}
 		options := service.OpenOptions{DocumentID: documentID, ClientID: clientID, Subject: "bob", Editor: true}
 		session.node.Do(func() { session.Session = getFabric(session.node).Service().Open(options, session) })
 		resent := &wire.Append{ClientId: clientID, FirstClientSeq: uint64(index + 1), Edits: [][]byte{nil}}
-		require.Equal(t, expected, c.appendInSession(session, resent).Error.GetCode())
+		refusal := c.appendInSession(session, resent).Error
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN, refusal.GetCode())
+		require.Contains(t, refusal.Message, "release 0.1.0")
 	}
+	require.Len(t, c.readEdits(0, 0), 1)
+
+	// A later library sets is_first_unacknowledged in its first append, and may omit both fields in the next.
+	session := c.openSession(1, service.OpenOptions{ClientID: clientID, Subject: "bob", Editor: true})
+	require.Nil(t, c.appendInSession(session, &wire.Append{ClientId: clientID, FirstClientSeq: 1, Edits: [][]byte{nil}, IsFirstUnacknowledged: true}).Error)
+	require.Nil(t, c.appendInSession(session, &wire.Append{ClientId: clientID, FirstClientSeq: 2, Edits: [][]byte{nil}}).Error)
 }
 
 func TestPresenceBelongsToItsSubject(t *testing.T) {

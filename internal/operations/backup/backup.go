@@ -37,8 +37,7 @@ func (c *Cluster) WriteBackup(ctx context.Context, output *archive.Writer, parti
 	if err != nil {
 		return err
 	}
-	// Of the releases that state no format, readPage recognizes the one whose reads have no client windows.
-	if listed.WireVersion != 0 && listed.WireVersion != link.WireVersion {
+	if listed.WireVersion != link.WireVersion {
 		return errOtherRelease
 	}
 	c.reportListingGap(listed.ListingGap)
@@ -109,7 +108,7 @@ func (d *documentCopy) readParts(ctx context.Context) error {
 	windowSeq, firstExpiredSeq := response.GetPage().GetSeq(), response.GetExpiredSeq()
 	for err == nil && response.MoreClients {
 		d.addPart(response)
-		next := cmp.Or(response.NextBackup, &wire.Backup{AfterClientId: &response.Clients[len(response.Clients)-1].ClientId})
+		next := response.NextBackup
 		next.MaxSizeBytes = 0
 		response, err = d.readPage(ctx, newRead(0, next))
 	}
@@ -146,15 +145,10 @@ func (d *documentCopy) readPage(ctx context.Context, request *wire.Request) (*wi
 		return nil, err
 	}
 	d.historyID = cmp.Or(d.historyID, response.Page.GetHistoryId())
-	switch response.Page.GetHistoryId() {
-	case 0:
-		// A node without history IDs ignores Read.backup, and answers an ordinary read.
-		return nil, callError{errOtherRelease}
-	case d.historyID:
-		return response, nil
-	default:
+	if response.Page.GetHistoryId() != d.historyID {
 		return nil, errReplaced
 	}
+	return response, nil
 }
 
 func newRead(after uint64, windows *wire.Backup) *wire.Request {

@@ -50,15 +50,15 @@ func writeFile(t *testing.T, cluster *Cluster) *bytes.Buffer {
 
 func TestBackupRefusesANodeWhoseAnswersItWouldCopyInPart(t *testing.T) {
 	for name, cluster := range map[string]*Cluster{
-		"without client windows in a read": newFakeCluster(0, servePages(func() uint64 { return 0 })),
-		"of a later release":               newFakeCluster(link.WireVersion+1, servePages(func() uint64 { return 1 })),
+		"of an earlier release": newFakeCluster(0, servePages(func() uint64 { return 1 })),
+		"of a later release":    newFakeCluster(link.WireVersion+1, servePages(func() uint64 { return 1 })),
 	} {
 		require.ErrorIs(t, cluster.WriteBackup(t.Context(), archive.NewWriter(&bytes.Buffer{}), firstShard), errOtherRelease, name)
 	}
 }
 
 func TestRestoreWritesNothingToANodeOfAnotherRelease(t *testing.T) {
-	file := writeFile(t, newFakeCluster(0, servePages(func() uint64 { return 1 })))
+	file := writeFile(t, newFakeCluster(link.WireVersion, servePages(func() uint64 { return 1 })))
 	target := newFakeCluster(0, func(request *wire.Request) *wire.Response {
 		t.Errorf("the node received %v", request)
 		return wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "unexpected")

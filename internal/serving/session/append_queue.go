@@ -142,7 +142,7 @@ func (q *appendQueue) handleResponse(first *queuedAppend, appendCount int, wasOl
 	response.Error, q.routeToken = checkHistory(q.historyID, response), nil
 	q.wasLastAnswerSlow = q.manager.env.Clock.Now()-first.sentAt >= slowAnswerDelay
 	index, failure := slices.Index(q.unfinished, first), response.Error
-	isAnswered := wasOldest || failure.GetCode() != wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP
+	isAnswered := wasOldest || !mayHaveOvertaken(failure)
 	var nextClientSeq uint64
 	for ; isAnswered && appendCount > 0; appendCount-- {
 		answered, part := q.unfinished[index], response
@@ -158,6 +158,11 @@ func (q *appendQueue) handleResponse(first *queuedAppend, appendCount int, wasOl
 	}
 	q.failWaiting(nextClientSeq, failure)
 	q.sendWaiting()
+}
+
+// mayHaveOvertaken reports whether failure could be caused by an earlier append that has not arrived, which may also be the start of an alias.
+func mayHaveOvertaken(failure *wire.Error) bool {
+	return failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP || failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN
 }
 
 // failWaiting finishes the waiting appends that continue a failed one at nextClientSeq. Sending them
@@ -181,10 +186,10 @@ func (q *appendQueue) finishAppend(queued *queuedAppend, response *wire.Response
 		for _, later := range q.unfinished[index:] {
 			later.earlierFailure = failure
 		}
-	} else if failure.GetCode() == wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP && queued.earlierFailure != nil && failure.NextClientSeq <= q.failedClientSeq {
+	} else if mayHaveOvertaken(failure) && queued.earlierFailure != nil && failure.NextClientSeq <= q.failedClientSeq {
 		response.Error = queued.earlierFailure
 	} else if failure.GetMayBeForeignQueue() {
-		// After a gap, that library deletes the queue.
+		// Until finalization the owner may run release 0.3.0, which leaves this refusal to the gateway.
 		response.Error = service.NewClientIDTakenError(queued.edits.ClientId, queued.edits.Subject)
 	}
 	if q.onAnswer.IsPending() {
