@@ -42,6 +42,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [old-disks.md](decisions/old-disks.md): the recovery rules that keep one owner when nodes start from old disks.
 - [resumed-terms.md](decisions/resumed-terms.md): opening a closed document without an election.
 - [recovery-time.md](decisions/recovery-time.md): the round trips and the CPU time of a recovery under those rules.
+- [stop-token-confirmation.md](decisions/stop-token-confirmation.md): what a planned restart needs beside the holders of its token.
+- [late-attempts.md](decisions/late-attempts.md): fencing refused HTTP appends and abandoned moves.
 - [upgrade-barrier.md](decisions/upgrade-barrier.md): how those rules cover the moves that the first release did not register.
 - [transfers.md](decisions/transfers.md): transfers that resume, and the pace of repairs, moves and backups.
 - [one-copy-moves.md](decisions/one-copy-moves.md): sending a document once for an open and the move that follows.
@@ -133,7 +135,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 Each file says who found a bug, how it showed, its cause, its fix and its test. The [known issues](../docs/reference/known-issues.md) list those that are open.
 
 - [A resumed node applied a large edit that its client had abandoned](bugs/abandoned-large-body.md)
-- [A move that had timed out undid the next, confirmed move (partly open)](bugs/abandoned-move-undoes-next-move.md)
+- [A move that had timed out undid the next, confirmed move](bugs/abandoned-move-undoes-next-move.md)
 - [Reads whose clients had left blocked later reads](bugs/abandoned-reads.md)
 - [A Yjs upload was stored long after its token had expired](bugs/announced-upload-outlives-token.md)
 - [An applied snapshot got the terminal `deleted`](bugs/applied-snapshot-gets-deleted.md)
@@ -368,7 +370,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Status omitted a document whose replicas had all vanished in rollbacks](bugs/status-after-rollbacks.md)
 - [Status omitted lost documents whose move a revived home shard had missed](bugs/status-misses-moved-lost-document.md)
 - [Status omits a document that is lost just after its move](bugs/status-omits-document-lost-after-move.md)
-- [Status omits half-restored documents (open)](bugs/status-omits-half-restored-documents.md)
+- [Status omits half-restored documents](bugs/status-omits-half-restored-documents.md)
 - [A stopping node delayed creations at other sites](bugs/stop-delays-creations.md)
 - [Two voters that stopped together passed the ownership back and forth](bugs/stopping-voters-exchange-ownership.md)
 - [After a restore, one stored edit blocked every later edit](bugs/stored-edit-blocks-after-restore.md)

@@ -1,4 +1,4 @@
-# A move that had timed out undid the next, confirmed move (partly open)
+# A move that had timed out undid the next, confirmed move
 
 **Found by** a model acting as an independent tester. 6312968 has it too.
 
@@ -19,3 +19,5 @@ With or without it, four of six concurrent commands for different sites timed ou
 
 **Test.** `TestPreemptedRequestDoesNotUndoTheNextMove` in `internal/node/fabric`.
 `TestWaitingAttemptDoesNotUndoAMoveWithoutIsRetry` is expected to fail.
+
+**Outcome.** Every confirmed move now raises [a count of its own](../decisions/late-attempts.md), and that test passes.

@@ -13,3 +13,8 @@ A model acting as an independent tester listed these limits. Each argument was c
 | Damage on two nodes, a joint configuration that loses two voters, or the loss of all replicas of a home shard | Each loses disks of one group in two or more failure domains, which is beyond the fault model. | None |
 | A site that joins after `init` takes its first node's `failure_domain`, and a configured value can replace the default | The other order could hide that two sites share a failure domain (I2). | `TestConfiguredFailureDomainWinsWhenASiteJoinsInAPartition` |
 | A node of a new cluster that lists a seed of an existing one joins that | With a certificate of the same authority, this is exactly how a node is added. | `TestNewAndWipedNodesAdoptClusterID` |
+
+## Outcome
+
+The first three tests now pass. A [stop token](../decisions/stop-token-confirmation.md) needs the home shard while a member is silent, the upgrade from the first release takes its list of nodes from the operator,
+and a [refused HTTP append](../decisions/late-attempts.md) is fenced. That fence needs a log, so **`TestStartedAttemptHasNoEffectAfterAMissingDocumentRefusesItsRepetition`** is expected to fail.

@@ -12,3 +12,5 @@ The session converts the gap, because only it knows that no earlier edit is in f
 **Cost.** Such a client cannot start an alias with the same bytes as the ID's owner.
 
 **Test.** `TestFirstReleaseNeitherDoublesNorDeletesAnotherSubjectsQueue`.
+
+**Outcome.** In 0.4.0 the owner refuses such a client any new alias, by the release's name. Refusing all its appends was rejected: nothing else distinguishes it from a program that uses the protocol without those optional fields.

@@ -39,3 +39,8 @@ others remove that node would let anybody turn tokens off, so the manual gives t
 
 `TestNodeWithoutTokenKeysServesNothingInAClusterWithTokens`, `TestNodeThatMissedTheStartOfTokensServesNothing` and `TestTokensAreOffOnceEveryNodeHasStartedWithoutKeys` in
 `test/cluster`. `TestCutOffNodeThatMissedTheStartOfTokensTakesNoRemoval` is expected to fail.
+
+## Outcome
+
+A node without keys now requires a cookie from `data_dir` for commands that change state, so the last survivor's operator still has a way in and other local users have none. The refusal names the directory, and the
+command reads the file by itself, which keeps `bivane dev` free of flags. It does so only for a server on loopback, and only if the file has the form of a cookie. The test now takes the file away from its caller, and passes.

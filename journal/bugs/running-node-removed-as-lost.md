@@ -21,3 +21,5 @@ A [TLS rejection](tls-rejected-node-removed-as-lost.md) counts too.
 
 **Open.** A partition that separates the target from every site that the operator's node reaches still lets the removal pass. No message can tell it from
 a loss, and the command must work without a quorum. `TestCutOffSiteDoesNotRemoveARunningSiteAsLost` is expected to fail.
+
+**Outcome.** Without `--force`, the operator's node must now reach a majority of the sites, and that test passes. A majority still cannot tell a running minority from a lost one.

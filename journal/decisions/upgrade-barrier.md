@@ -38,3 +38,5 @@ they were writable 2.7 s after `bivane node remove --lost`.
 Format 2 has no list of nodes, so the barrier waits for the closure of the stored routing tables and group members. It misses a node that
 has been unreachable ever since the upgrade, if every node that knew of it has also been removed or has lost that knowledge with its disk. No reachable disk then
 differs from that of a cluster which never had the node.
+
+The operator knows, so from 0.4.0 the barrier also waits for the list in `upgrade_nodes`. Refusing to start without it was rejected: an old disk that returns to an upgraded cluster needs no list.

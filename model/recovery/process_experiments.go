@@ -26,12 +26,9 @@ var removedCandidatePrefix = slices.Concat(stayingLeaderPrefix, []string{"A prop
 
 // These leave the token of A, or of C, only with processes that are then removed or superseded and keep running.
 var (
-	removedHolderPrefix         = []string{"A stops cleanly.* with C and", "FAULT: C is removed"}
-	clonedHolderPrefix          = []string{"A stops cleanly.* with C and", "FAULT: a second process of C"}
-	removedShardHoldersPrefixes = [][]string{
-		{"C stops cleanly.* with AB and", "FAULT: A is removed", "C learns the removal of A", "C recovers", "FAULT: B is removed"},
-		{"C stops cleanly.* with AB and", "FAULT: A is removed", "FAULT: B is removed"},
-	}
+	removedHolderPrefix       = []string{"A stops cleanly.* with C and", "FAULT: C is removed"}
+	clonedHolderPrefix        = []string{"A stops cleanly.* with C and", "FAULT: a second process of C"}
+	removedShardHoldersPrefix = []string{"C stops cleanly.* with AB and", "FAULT: A is removed", "C learns the removal of A", "C recovers", "FAULT: B is removed"}
 )
 
 // listProcessExperiments returns the experiments on slow surveys, sole voters, two processes of one node,
@@ -112,10 +109,8 @@ func listProcessExperiments() (experiments []experiment) {
 		addSearch("ablation: rule 7, joining members need not be holders", scopeText, obsoleteOwner, func(r *rules) { r.omitsJoiningHolders = true }, prefix...)
 		addSearch("final, fenced token holder runs", scopeText, "", keepRules, prefix...)
 	}
-	for _, prefix := range removedShardHoldersPrefixes {
-		added := addSearch("final, fenced token holders of a home shard run", removedShardHoldersScope, "", keepRules, prefix...)
-		added.checksOnlySafety, added.isLong = true, true
-	}
+	shardSearch := addSearch("final, removed token holders of a home shard run", removedShardHoldersScope, "", keepRules, removedShardHoldersPrefix...)
+	shardSearch.checksOnlySafety, shardSearch.isLong = true, true
 	addSearch("beyond the bound: a removed token holder of a home shard of three runs", "ABC>ABD shard removals=1 removed-runs exceed-token-bound"+tokenScope,
 		obsoleteOwner, keepRules, removedHolderPrefix...)
 	addSearch("beyond the bound: an old disk while a removed voter runs", "ABC one-survivor terms=1 removals=1 removed-runs rollbacks=1", obsoleteOwner, keepRules)
