@@ -97,3 +97,9 @@ export interface ClaimedQueue {
   /** Without it, the edits belong to no user, and any client sends them. */
   metadata?: QueueMetadata;
 }
+
+/** Edits that an earlier session of the document stored and never got an ack for. */
+export interface RestoredEdits {
+  clientId: string;
+  edits: PendingEdit[];
+}

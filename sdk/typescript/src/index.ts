@@ -9,11 +9,11 @@ export type {
   ExportedEdits,
   QueueMetadata,
   QueueName,
+  RestoredEdits,
 } from "./edit-store.ts";
 export { BivaneError, hasErrorCode } from "./errors.ts";
 export { IndexedDbEditStore } from "./indexeddb-store.ts";
 export type { Ack, PendingEdit } from "./outbox.ts";
-export type { RestoredEdits } from "./persistence.ts";
 export type { Edit, Location, Opened, Page, Presence, Replica, Snapshot } from "./protocol.ts";
 export type { RequestOptions } from "./requests.ts";
 export type { SessionEvents, SessionOptions } from "./session-types.ts";

@@ -1,5 +1,5 @@
 import { raceAbort, sleep } from "./async.ts";
-import type { ClaimedQueue, QueueMetadata, QueueName } from "./edit-store.ts";
+import type { ClaimedQueue, QueueMetadata, QueueName, RestoredEdits } from "./edit-store.ts";
 import { createStoreError, hasErrorCode, type BivaneError } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
 import type { Opened } from "./protocol.ts";
@@ -16,12 +16,6 @@ import { canSendEdits } from "./subject.ts";
 const CLAIM_TIMEOUT_MS = 15_000;
 /** A queue that got one of these has expired or is another user's, and no longer counts as pending. */
 const PERMANENT_ERROR_CODES = ["client_expired", "client_id_taken"];
-
-/** Edits that an earlier session of the document stored and never got an ack for. */
-export interface RestoredEdits {
-  clientId: string;
-  edits: PendingEdit[];
-}
 
 /** The session that a Persistence works for. */
 export interface PersistenceListener {

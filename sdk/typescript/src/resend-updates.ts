@@ -4,7 +4,7 @@ import { raceAbort } from "./async.ts";
 import type { YjsSettings } from "./edit-store.ts";
 import { hasErrorCode } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
-import type { ResendJob } from "./resend.ts";
+import type { ResendJob } from "./resend-job.ts";
 
 /** The codes for updates that no Y.Doc of the document can apply whole. */
 const MERGE_REFUSALS = ["missing_yjs_dependency", "yjs_id_conflict"];

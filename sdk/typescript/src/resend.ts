@@ -2,45 +2,12 @@
 import { toBase64UrlEncoded } from "lib0/buffer";
 import { digest } from "lib0/hash/sha256";
 import { raceAbort } from "./async.ts";
-import type { ClaimedQueue, QueueMetadata, YjsSettings } from "./edit-store.ts";
-import { createStoreError, hasErrorCode, type BivaneError } from "./errors.ts";
+import type { QueueMetadata } from "./edit-store.ts";
+import { createStoreError, hasErrorCode } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
+import type { ResendJob, ResendSession } from "./resend-job.ts";
 import { checkPossibleUpdates, resendUpdates } from "./resend-updates.ts";
-import type { SessionContext, SessionOptions } from "./session-types.ts";
-import type { Session } from "./session.ts";
-
-/** The options of Client.uploadYjsUpdate. */
-export interface UploadOptions extends YjsSettings {
-  signal: AbortSignal;
-  historyId?: number;
-  /** The session that has the update already, and does not download it again. */
-  clientId?: string;
-  /** The node only checks the update. */
-  isDryRun?: true;
-}
-
-/** What resendQueue uses of a Client. */
-export interface ResendContext {
-  /** Opens a session that has no store. */
-  openSession(
-    documentId: string,
-    options: SessionOptions,
-    overrides: Pick<SessionContext, "yjs" | "knownSeq" | "refusesAlias">,
-  ): Session;
-  uploadYjsUpdate(documentId: string, update: Uint8Array, options: UploadOptions): Promise<void>;
-}
-
-/** A queue of the client's user. */
-export interface ResendJob extends ClaimedQueue {
-  context: ResendContext;
-  documentId: string;
-  signal: AbortSignal;
-  reportWarning: (error: BivaneError) => void;
-  /** No session of the document has seen the queue. That of a YjsProvider would have adopted updates. */
-  isBackground?: boolean;
-  /** The older queues of the document that this attempt has failed to send. */
-  failedQueues: { claimed: ClaimedQueue; error: unknown }[];
-}
+import type { SessionOptions } from "./session-types.ts";
 
 /** The form of a generated client ID. */
 const GENERATED_ID_PATTERN = /^[\w-]{16}$/;
@@ -137,7 +104,7 @@ async function sendRun(
 }
 
 /** Returns how many of `edits` the session takes. A queue may exceed its limit, with edits that have an ack. */
-function submitEdits(session: Session, edits: PendingEdit[]): number {
+function submitEdits(session: ResendSession, edits: PendingEdit[]): number {
   for (const [index, { data }] of edits.entries()) {
     try {
       session.submit(data);

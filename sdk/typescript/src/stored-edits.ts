@@ -10,7 +10,8 @@ import type {
 import { BivaneError, createStoreError, hasErrorCode } from "./errors.ts";
 import { MemoryEditStore } from "./memory-store.ts";
 import type { PendingEdit } from "./outbox.ts";
-import { resendQueue, type ResendContext, type ResendJob } from "./resend.ts";
+import type { ResendContext, ResendJob } from "./resend-job.ts";
+import { resendQueue } from "./resend.ts";
 import { canSendEdits } from "./subject.ts";
 
 /** Another tab can close at any time, and nothing tells this one. */

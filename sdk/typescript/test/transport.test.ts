@@ -89,12 +89,11 @@ test("sessions and requests leave a node that calls an unexpired token expired",
 test("a silent connection ends although no other node answers", async () => {
   const node = await MockNode.start("london");
   const client = createClient({ sites: [node.describeSite()] });
-  const session = client.open("document");
-  await session.waitSynced();
+  await client.waitConnected();
   for (const socket of node.server.clients) socket.pause();
   node.server.close();
-  session.submit(new Uint8Array(1));
+  client.open("document");
   const reason = await new Promise((resolve) => client.on("disconnect", resolve));
   expect(reason).toHaveProperty("code", "node_silent");
-  expect(session.state.isSynced).toBe(false);
+  expect(client.endpoint).toBeUndefined();
 });

@@ -1,11 +1,10 @@
 import * as Y from "yjs";
 import { coalesceCalls } from "../async.ts";
 import type { Client } from "../client.ts";
-import type { QueueMetadata } from "../edit-store.ts";
+import type { QueueMetadata, RestoredEdits } from "../edit-store.ts";
 import { callIsolated } from "../emitter.ts";
 import { BivaneError, hasErrorCode } from "../errors.ts";
 import type { PendingEdit } from "../outbox.ts";
-import type { RestoredEdits } from "../persistence.ts";
 import type { Page } from "../protocol.ts";
 import type { Session } from "../session.ts";
 import type { SessionState } from "../state.ts";
