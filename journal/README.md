@@ -102,6 +102,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [parking.md](decisions/parking.md): checking the base of a Yjs change at the owner, and parking updates that lack a dependency.
 - [large-yjs-changes.md](decisions/large-yjs-changes.md): changes above the edit limit, and documents at the size limit.
 - [y-websocket-clients.md](decisions/y-websocket-clients.md): serving `y-websocket` clients that cannot be changed.
+- [pending-y-websocket-updates.md](decisions/pending-y-websocket-updates.md): one durable queue for the updates of clients that have left.
 - [yjs-provider-state.md](decisions/yjs-provider-state.md): what "saved" means in `YjsProvider`.
 
 ### Performance across the layers
@@ -404,7 +405,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A node with an unconfirmed clock ended a y-websocket client that had a valid token](bugs/unconfirmed-clock-ends-y-websocket.md)
 - [An undo turned a saved emoji into U+FFFD](bugs/undo-corrupts-saved-emoji.md)
 - [A change that Yjs cannot encode ended the process](bugs/unencodable-yjs-change.md)
-- [A deleted document's update stays in an unlinked file (open)](bugs/unlinked-file-keeps-deleted-update.md)
+- [A deleted document's update stays in an unlinked file](bugs/unlinked-file-keeps-deleted-update.md)
 - [On a nearly full disk, a few small deleted documents kept their edits](bugs/unpatchable-block.md)
 - [An unregistered replica blocks its node's drain](bugs/unregistered-replica-blocks-drain.md)
 - [A closed y-websocket connection held an update outside the memory budget](bugs/unreserved-held-yjs-update.md)

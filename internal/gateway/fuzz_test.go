@@ -19,6 +19,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/yjs/pending/pendingtest"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
@@ -80,8 +81,10 @@ func FuzzNativeProtocol(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, frame, rawBytes []byte) {
 		service := servicetest.New(t)
-		handler, err := gateway.New(gateway.Config{Service: service, Gate: capacitytest.NewLoop().Gate})
+		gate := capacitytest.NewLoop().Gate
+		handler, err := gateway.New(gateway.Config{Service: service, Gate: gate, YjsQueue: pendingtest.NewStore().OpenQueue(t, gate)})
 		require.NoError(t, err)
+		t.Cleanup(func() { _ = handler.Shutdown(t.Context()) }) // It reports the end of the context.
 		input := append(ws.MustCompileFrame(ws.MaskFrame(ws.NewBinaryFrame(frame))), rawBytes...)
 		conn := &scriptedConn{input: bytes.NewReader(input), closed: make(chan struct{})}
 		request := httptest.NewRequest(http.MethodGet, "http://localhost/v1/ws", nil)

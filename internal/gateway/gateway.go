@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/discovery"
@@ -21,6 +22,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/origin"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -40,7 +42,7 @@ const (
 	sitesPath       = "/v1/sites"
 )
 
-// Config connects a Gateway to its node. Service and Gate are required, and all parts are goroutine-safe.
+// Config connects a Gateway to its node. Service, Gate and YjsQueue are required, and all parts are goroutine-safe.
 type Config struct {
 	Service    service.Service
 	Gate       *capacity.Gate
@@ -63,8 +65,9 @@ type Config struct {
 	YjsLimits      room.Limits
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
-	// CreateSpillFile is that of room.Config.
-	CreateSpillFile func() (room.SpillFile, error)
+	YjsQueue       *pending.Queue
+	// ClusterVersion is closed if it is nil.
+	ClusterVersion *version.Gate
 }
 
 // Gateway is the http.Handler of the client port.
@@ -94,8 +97,10 @@ func New(config Config) (*Gateway, error) {
 	g.yjs = room.New(room.Config{
 		Service: config.Service, Verifier: config.Verifier, Gate: config.Gate, Hub: g.hub, CheckHealth: g.checkHealth,
 		CountError: countError, Logger: config.Logger, Registerer: config.Registerer, Limits: config.YjsLimits,
-		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections), CreateSpillFile: config.CreateSpillFile,
+		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections),
+		Queue:          config.YjsQueue, ClusterVersion: cmp.Or(config.ClusterVersion, &version.Gate{}),
 	})
+	g.yjs.StartReleaser()
 	g.documents = httpapi.New(httpapi.Config{
 		Yjs: g.yjs, Service: g.yjs.ClientService(), Verifier: config.Verifier, Gate: config.Gate, CountError: countError,
 	})
@@ -118,8 +123,8 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 	return g.hub.Shutdown(ctx)
 }
 
-// GetYjsHandler returns the handler of y-websocket clients, whose unstored updates outlive the process.
-func (g *Gateway) GetYjsHandler() *room.Handler { return g.yjs }
+// WaitForHandovers follows Shutdown. It returns when Config.YjsQueue has every unstored y-websocket update, or when ctx ends.
+func (g *Gateway) WaitForHandovers(ctx context.Context) { g.yjs.WaitForHandovers(ctx) }
 
 // routeRequest does not use http.ServeMux, which would clean the "." and ".." segments of a
 // document ID and redirect to another document.

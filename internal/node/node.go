@@ -22,6 +22,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/nonblocking"
@@ -66,10 +67,13 @@ type node struct {
 	peerListener              net.Listener
 	clientServer, adminServer *httpServer
 	isStopping                atomic.Bool
-	// hasResumedYjsUpdates is set once gateway exists and knows the updates that the last process has saved.
-	hasResumedYjsUpdates atomic.Bool
-	// yjsUpdatesMutex orders the calls of saveYjsUpdates.
-	yjsUpdatesMutex sync.Mutex
+	// yjsQueue is set once gateway exists and the queue has the updates that the last process has saved.
+	yjsQueue atomic.Pointer[pending.Queue]
+	// yjsFileMutex orders the calls of saveYjsUpdates. hasSavedYjsFile is set once one has written every unwritten entry.
+	yjsFileMutex    sync.Mutex
+	hasSavedYjsFile bool
+	// storeCtx ends when the node has failed, after which a call that reaches the store may never return.
+	storeCtx context.Context
 	// failures receives the errors after which the node cannot continue.
 	failures chan error
 }
@@ -85,6 +89,9 @@ func Run(ctx context.Context, config *config.Config, loadPlatform PlatformLoader
 	n.state.healthChanges = make(chan struct{}, 1)
 	n.state.clientRefusal.Store(refusalStarting)
 	n.metrics.addCounter("bivane_dropped_log_lines_total", "Log lines that a slow or absent reader did not get.", logger.CountDroppedLines)
+	storeCtx, cancelStoreCalls := context.WithCancel(context.Background())
+	defer cancelStoreCalls()
+	n.storeCtx = storeCtx
 	stopped := make(chan error, 1)
 	// A store operation that fails never returns, so this goroutine only waits for the outcome.
 	go n.endBootOnDamage(func() { stopped <- n.serveUntil(ctx, loadPlatform) })
@@ -93,7 +100,8 @@ func Run(ctx context.Context, config *config.Config, loadPlatform PlatformLoader
 		return err
 	case err := <-n.failures:
 		logger.Error("the node stops serving", "error", err)
-		if errors.Is(err, storage.ErrDiskFull) && n.hasResumedYjsUpdates.Load() {
+		cancelStoreCalls()
+		if errors.Is(err, storage.ErrDiskFull) && n.yjsQueue.Load() != nil {
 			n.saveYjsUpdatesAfterFailure()
 		}
 		return err
@@ -242,7 +250,11 @@ func (n *node) buildFabricConfig() fabric.Config {
 	}
 }
 
-func (n *node) startGateway(context.Context) (err error) {
+func (n *node) startGateway(context.Context) error {
+	queue, err := n.openYjsQueue()
+	if err != nil {
+		return err
+	}
 	n.gateway, err = gateway.New(gateway.Config{
 		Service: &mailbox.Service{
 			Fabric: n.fabric.Service(), Admission: n.loop.Admission(), Now: n.loop.Now, ObserveAck: n.metrics.ackLatency.Observe,
@@ -252,15 +264,12 @@ func (n *node) startGateway(context.Context) (err error) {
 		CheckAccess: n.access.clientRefusal.Load, CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
 		Verifier: n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},
-		Logger: n.logger, Registerer: n.metrics.registry, CreateSpillFile: n.createSpillFile,
+		Logger: n.logger, Registerer: n.metrics.registry, YjsQueue: queue, ClusterVersion: &n.env.ClusterVersion,
 	})
 	if err != nil {
 		return fmt.Errorf("allowed_origins: %w", err)
 	}
-	if err := n.resumeYjsUpdates(); err != nil {
-		return err
-	}
-	n.hasResumedYjsUpdates.Store(true)
+	n.yjsQueue.Store(queue)
 	n.clientServer.startServing(n.gateway, n.reportFailure)
 	return nil
 }

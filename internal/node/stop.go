@@ -42,10 +42,10 @@ func (n *node) stopGracefully() {
 	if err := errors.Join(n.gateway.Shutdown(ctx), n.clientServer.Shutdown(ctx)); err != nil {
 		n.logger.Warn("some client connections did not close in time", "error", err)
 	}
+	n.saveYjsUpdates()
 	n.haltFabric()
 	n.loop.Stop()
 	n.transport.Shutdown()
-	n.saveYjsUpdates(true)
 	n.store.Drain()
 	n.logger.Info("node stopped")
 }

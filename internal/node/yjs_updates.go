@@ -1,33 +1,80 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/bivane/fabric/internal/gateway/yjs/room"
+	"github.com/bivane/fabric/internal/gateway/yjs/pending"
+	"github.com/bivane/fabric/internal/node/eventloop"
 	"github.com/bivane/fabric/internal/storage"
 )
 
+// The y-websocket updates that clients have left behind are in the store. A process that ends writes a file in two
+// cases, and the next start moves its content back: release 0.3.0 reads only that file, and the store may have
+// failed before it had an entry.
 const (
-	// yjsUpdatesFileName in data_dir holds the output of room.WriteRecords.
+	// yjsUpdatesFileName in data_dir holds the output of pending.Snapshot.WriteFile.
 	yjsUpdatesFileName = "YJS_UPDATES"
 	// yjsReserveFileName in data_dir holds yjsReserveBytes of disk space, for a process that ends on a full disk.
 	yjsReserveFileName = "YJS_RESERVE"
 	yjsReserveBytes    = 1 << 20
 	// failureDrainTimeout is how long client connections may take to close after the store has failed.
 	failureDrainTimeout = 250 * time.Millisecond
-	// yjsCollectionTimeout lets a connection's room finish decoding a large document.
-	yjsCollectionTimeout = 10 * time.Second
-	// minSpillFreeBytes of the disk are left to the log, whose failure would end the node.
-	minSpillFreeBytes = 2 << 30
+	// yjsHandoverTimeout lets a connection's room finish decoding a large document.
+	yjsHandoverTimeout = 10 * time.Second
+	// queueMarginBytes of the disk are left to the rest of the store, whose failure would end the node.
+	queueMarginBytes = 4 << 20
 )
+
+// queueStore implements pending.Store with calls on the event loop.
+type queueStore struct{ *node }
+
+func (s queueStore) runOnLoop(ctx context.Context, start func(done func())) error {
+	_, err := eventloop.Call(ctx, s.loop, func(done func(struct{})) { start(func() { done(struct{}{}) }) })
+	return err
+}
+
+func (s queueStore) GetFirst(ctx context.Context, start, end []byte) (key, value []byte, err error) {
+	pair, err := eventloop.Get(ctx, s.loop, func() (pair [2][]byte) {
+		s.env.Disk.Scan(start, end, func(key, value []byte) bool {
+			pair = [2][]byte{bytes.Clone(key), bytes.Clone(value)}
+			return false
+		})
+		return pair
+	})
+	return pair[0], pair[1], err
+}
+
+func (s queueStore) Set(ctx context.Context, key, value []byte) error {
+	return s.runOnLoop(ctx, func(done func()) {
+		s.env.Disk.Set(key, value)
+		done()
+	})
+}
+
+func (s queueStore) EraseRange(ctx context.Context, start, end []byte) error {
+	return s.runOnLoop(ctx, func(done func()) {
+		s.env.Disk.EraseRange(start, end)
+		done()
+	})
+}
+
+func (s queueStore) Sync(ctx context.Context) error { return s.runOnLoop(ctx, s.env.Disk.AfterSync) }
+
+// CheckSpace counts sizeBytes twice, because a flush copies them before it deletes their part of the log.
+func (s queueStore) CheckSpace(sizeBytes int) error {
+	usage, err := s.platform.FS.GetDiskUsage(s.config.DataDirectory)
+	if requiredBytes := uint64(2*sizeBytes + queueMarginBytes); err == nil && usage.AvailBytes < requiredBytes {
+		return fmt.Errorf("data_dir has %d free bytes, and needs %d", usage.AvailBytes, requiredBytes)
+	}
+	return err
+}
 
 func (n *node) getYjsUpdatesPath() string {
 	return n.platform.FS.PathJoin(n.config.DataDirectory, yjsUpdatesFileName)
@@ -37,44 +84,47 @@ func (n *node) getYjsReserve() storage.Reserve {
 	return storage.Reserve{FS: n.platform.FS, Path: n.platform.FS.PathJoin(n.config.DataDirectory, yjsReserveFileName), SizeBytes: yjsReserveBytes}
 }
 
-// createSpillFile returns a file in data_dir that has no name, so it ends with the process.
-func (n *node) createSpillFile() (room.SpillFile, error) {
-	usage, err := n.platform.FS.GetDiskUsage(n.config.DataDirectory)
+func (n *node) openYjsQueue() (*pending.Queue, error) {
+	queue, err := pending.Open(n.storeCtx, pending.Config{Store: queueStore{n}, Gate: n.gate, Now: time.Now, Logger: n.logger})
 	if err != nil {
 		return nil, err
 	}
-	if usage.AvailBytes < minSpillFreeBytes {
-		return nil, fmt.Errorf("data_dir has only %d free bytes", usage.AvailBytes)
-	}
-	file, err := os.CreateTemp(n.config.DataDirectory, "YJS_SPILL")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-// resumeYjsUpdates retries the y-websocket updates that the last stop has saved. Each stays in their file until that has ended.
-func (n *node) resumeYjsUpdates() error {
-	saved, closeFile, err := n.openYjsUpdates()
-	if errors.Is(err, room.ErrDamagedFile) {
-		n.logger.Warn("the saved y-websocket updates are unreadable, and are discarded", "error", err)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		closeFile()
-		return fmt.Errorf("read %s (remove it to discard its y-websocket updates): %w", n.getYjsUpdatesPath(), err)
+	if err := n.importYjsUpdates(queue); err != nil {
+		return nil, fmt.Errorf("read %s (remove it to discard its y-websocket updates): %w", n.getYjsUpdatesPath(), err)
 	}
 	if err := n.getYjsReserve().Allocate(); err != nil {
 		n.logger.Warn("no disk space is reserved for unstored y-websocket updates", "error", err)
 	}
-	save := func() {
-		if n.saveYjsUpdates(false) == 0 {
-			closeFile()
-		}
+	return queue, nil
+}
+
+// importYjsUpdates removes the file once the store has its content. After a crash the queue may have an entry twice, which is harmless.
+func (n *node) importYjsUpdates(queue *pending.Queue) error {
+	var writeErr error
+	err := n.readYjsUpdates(func(entry *pending.Entry) { writeErr = cmp.Or(queue.Import(n.storeCtx, entry), writeErr) })
+	if errors.Is(err, pending.ErrDamagedFile) {
+		n.logger.Warn("the saved y-websocket updates are unreadable, and are discarded", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	n.gateway.GetYjsHandler().ResumeUpdates(saved, save, save)
-	return nil
+	if writeErr != nil {
+		n.logger.Warn("the saved y-websocket updates stay in their file", "error", writeErr)
+		return nil
+	}
+	return storage.RemoveFile(n.platform.FS, n.getYjsUpdatesPath())
+}
+
+func (n *node) readYjsUpdates(visit func(*pending.Entry)) error {
+	file, err := n.platform.FS.Open(n.getYjsUpdatesPath())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return pending.ReadFile(file, info.Size(), visit)
 }
 
 // saveYjsUpdatesAfterFailure returns within a timeout, because a call that reaches the failed store never does.
@@ -85,61 +135,50 @@ func (n *node) saveYjsUpdatesAfterFailure() {
 		ctx, cancel := context.WithTimeout(context.Background(), failureDrainTimeout)
 		defer cancel()
 		_ = n.gateway.Shutdown(ctx) // The end of the process closes the remaining connections.
-		n.saveYjsUpdates(true)
+		n.saveYjsUpdates()
 	}()
 	select {
 	case <-saved:
-	case <-time.After(yjsCollectionTimeout + haltTimeout):
+	case <-time.After(yjsHandoverTimeout + haltTimeout):
 	}
 }
 
-// saveYjsUpdates replaces the file with the y-websocket updates that the next start must retry.
-func (n *node) saveYjsUpdates(canUseReserve bool) (recordCount int) {
-	ctx, cancel := context.WithTimeout(context.Background(), yjsCollectionTimeout)
+// saveYjsUpdates follows the shutdown of the gateway.
+func (n *node) saveYjsUpdates() {
+	ctx, cancel := context.WithTimeout(context.Background(), yjsHandoverTimeout)
 	defer cancel()
-	n.yjsUpdatesMutex.Lock()
-	defer n.yjsUpdatesMutex.Unlock()
-	var err error
-	unstored := n.gateway.GetYjsHandler().ListUnstoredUpdates(ctx)
-	if len(unstored) == 0 {
-		err = storage.RemoveFile(n.platform.FS, n.getYjsUpdatesPath())
-	} else {
-		n.logger.Warn("some y-websocket updates are not stored yet; they are saved for the next start", "connection_count", len(unstored))
-		writeRecords := func(file io.Writer) error { return room.WriteRecords(file, unstored) }
-		err = storage.WriteFile(n.platform.FS, n.getYjsUpdatesPath(), writeRecords)
-		if canUseReserve && errors.Is(err, storage.ErrDiskFull) {
-			err = n.writeYjsReserve(unstored)
+	n.gateway.WaitForHandovers(ctx)
+	n.yjsFileMutex.Lock()
+	defer n.yjsFileMutex.Unlock()
+	queue := n.yjsQueue.Load()
+	all := queue.TakeSnapshot(pending.ScopeAll)
+	if n.hasSavedYjsFile || all.CountEntries() == 0 {
+		return
+	}
+	n.logger.Warn("some y-websocket updates are not stored yet; they are saved for the next start", "connection_count", all.CountEntries())
+	if !n.env.ClusterVersion.IsFinalized() && n.storeCtx.Err() == nil {
+		err := n.writeYjsUpdates(all)
+		if n.hasSavedYjsFile = err == nil; n.hasSavedYjsFile {
+			// Release 0.3.0 would keep the entries even after the deletion of their documents. A failure only leaves duplicates.
+			_ = all.EraseEntries(n.storeCtx)
+			return
+		}
+		n.logger.Error("release 0.3.0 would not find the unstored y-websocket updates", "error", err)
+	}
+	if unwritten := queue.TakeSnapshot(pending.ScopeUnwritten); unwritten.CountEntries() > 0 {
+		if err := n.writeYjsUpdates(unwritten); err != nil {
+			n.logger.Error("unstored y-websocket updates are lost", "connection_count", unwritten.CountEntries(), "error", err)
+			return
 		}
 	}
-	if err != nil {
-		n.logger.Error("the file of unstored y-websocket updates was not updated", "error", err)
-	}
-	return len(unstored)
+	n.hasSavedYjsFile = true
 }
 
-// writeYjsReserve omits the records that have had their retries, if not all fit.
-func (n *node) writeYjsReserve(records []room.Record) error {
-	err := n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), func(file io.Writer) error { return room.WriteRecords(file, records) })
-	if !errors.Is(err, storage.ErrDiskFull) {
-		return err
+func (n *node) writeYjsUpdates(snapshot pending.Snapshot) error {
+	write := func(file io.Writer) error { return snapshot.WriteFile(n.storeCtx, file) }
+	err := storage.WriteFile(n.platform.FS, n.getYjsUpdatesPath(), write)
+	if errors.Is(err, storage.ErrDiskFull) {
+		return n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), write)
 	}
-	interrupted := slices.DeleteFunc(slices.Clone(records), room.IsRetained)
-	if len(interrupted) == 0 || len(interrupted) == len(records) {
-		return err
-	}
-	n.logger.Warn("retained y-websocket updates exceed the reserve, and are discarded", "connection_count", len(records)-len(interrupted))
-	return n.writeYjsReserve(interrupted)
-}
-
-// openYjsUpdates returns no records unless the checksum of the whole file is correct. They are valid until closeFile.
-func (n *node) openYjsUpdates() (records []room.FileRecord, closeFile func(), err error) {
-	file, err := n.platform.FS.Open(n.getYjsUpdatesPath())
-	if err != nil {
-		return nil, func() {}, err
-	}
-	info, err := file.Stat()
-	if err == nil {
-		records, err = room.ReadRecords(file, info.Size())
-	}
-	return records, sync.OnceFunc(func() { _ = file.Close() }), err
+	return err
 }

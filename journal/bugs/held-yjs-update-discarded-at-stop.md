@@ -37,3 +37,8 @@ The updates are still lost if together they exceed the reserve, so `TestUpdateTh
 **Unread updates.** A second model tester found that a stop closed the socket without reading the messages that waited behind 32 MiB of unacknowledged updates. Before it closes a connection whose reader is busy,
 a stop now lifts that limit and reads until the client has closed or been silent for 500 ms, for at most 2 s and within the memory budget. Such a client is sent to another node that much later.
 `TestStopSavesTheUpdatesBehindAFullWindow` checks it.
+
+## Outcome
+
+[One durable queue](../decisions/pending-y-websocket-updates.md) writes the updates when their connection closes, and a node without space for it refuses writers. `TestUpdateThatExceedsTheReserveSurvivesAStopOnAFullDisk` passes.
+The loss remains if the disk fills between the start of the connection and its end, for which `TestLargeUpdateThatTheStoreCannotWriteSurvivesAStop` is expected to fail.

@@ -33,3 +33,8 @@ The update is then [retained](yjs-dependency-waits-at-another-node.md), and stor
 
 **Tests.** `TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime`, `TestHeldChangeIsStoredAfterAnOverloadThatOutlastsTheRetryTimeout`, `TestChangeIsStoredAlthoughTheNodeAdmitsNoEditForTheRetryTimeout`
 and those of `room_memory_test.go`. `TestHeldChangeIsStoredInADocumentThatExceedsTheWholeBudget` is expected to fail.
+
+## Outcome
+
+Fixed. [One durable queue](../decisions/pending-y-websocket-updates.md) checks an update against the IDs of its document, without the content, so the reload queue is gone.
+`TestHeldChangeIsStoredInADocumentThatExceedsTheWholeBudget` passes.

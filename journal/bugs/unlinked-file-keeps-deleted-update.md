@@ -1,4 +1,4 @@
-# A deleted document's update stays in an unlinked file (open)
+# A deleted document's update stays in an unlinked file
 
 **Found by** two models acting as independent testers.
 
@@ -10,3 +10,7 @@ That fix stays, because the loss that it prevents is worse. A restart frees the 
 **Fix.** None was tried.
 
 **Test.** It has none.
+
+## Outcome
+
+Fixed. [One durable queue](../decisions/pending-y-websocket-updates.md) replaced the files, and erases each entry by itself. `TestQueuedChangeOfADeletedDocumentIsErased` checks it.

@@ -22,3 +22,8 @@ Beyond the limit the oldest are discarded with a warning, for which `TestRetaine
 A stop on a full disk omits retained records if they would keep newer ones from fitting into `YJS_RESERVE`.
 
 **Tests.** `TestHeldChangeWaitsForADependencyThatAnotherNodeDelays`, and those of `retained_test.go` in `internal/gateway/yjsocket`.
+
+## Outcome
+
+Fixed. [One durable queue](../decisions/pending-y-websocket-updates.md) has no timeout and evicts nothing, and parks such an update in its document. `TestUpdateWaitsDaysForItsDependencyAtOneSmallReadAMinute`,
+`TestChangesWithoutDiskSpaceAreNotEvicted` and `TestUpdateThatLacksADependencyOutlivesItsNode` check it.

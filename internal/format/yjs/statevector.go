@@ -58,3 +58,12 @@ func (u *Update) SelectInsertions(vector StateVector) *Update {
 	}
 	return selected
 }
+
+// GetEndClocks returns the clock after the last element of each client that inserts in the update.
+func (u *Update) GetEndClocks() StateVector {
+	vector := make(StateVector, len(u.insertions))
+	for _, insertion := range u.insertions {
+		vector[insertion.client] = insertion.blocks[len(insertion.blocks)-1].end
+	}
+	return vector
+}

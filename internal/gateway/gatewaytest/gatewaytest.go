@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/yjs/pending/pendingtest"
 )
 
 // Server is a running gateway.
@@ -24,6 +25,9 @@ type Server struct {
 // Start serves a gateway with config until the test ends.
 func Start(t testing.TB, config gateway.Config) *Server {
 	config.Gate = cmp.Or(config.Gate, capacitytest.NewLoop().Gate)
+	if config.YjsQueue == nil {
+		config.YjsQueue = pendingtest.NewStore().OpenQueue(t, config.Gate)
+	}
 	handler, err := gateway.New(config)
 	require.NoError(t, err)
 	server := httptest.NewUnstartedServer(handler)

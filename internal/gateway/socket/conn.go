@@ -30,12 +30,12 @@ const (
 	// lingerTimeout is how long input is discarded after the close frame.
 	lingerTimeout       = time.Second
 	maxCloseReasonBytes = 123
-	// drainInput ends after drainSilence without input, or after drainTimeout.
+	// DrainInput ends after drainSilence without input, or after drainTimeout.
 	drainSilence, drainTimeout = 500 * time.Millisecond, 2 * time.Second
 )
 
 // Conn is one WebSocket connection. Only its Receiver calls its Read methods and WaitForDrain. The other
-// methods are safe on any goroutine, and only Acquire and WaitUntilReceived block.
+// methods are safe on any goroutine, and only Acquire, DrainInput and WaitUntilReceived block.
 type Conn struct {
 	hub    *Hub
 	stream net.Conn
@@ -104,23 +104,19 @@ func newConn(hub *Hub, stream net.Conn, early []byte, options Options) (c *Conn,
 	return c, nil
 }
 
-// NewDetachedConn returns a connection without a client, which discards its output. The caller must not call Serve.
-func (h *Hub) NewDetachedConn() *Conn {
-	c := &Conn{hub: h, output: &backlogConn{}, closing: true, unfinished: semaphore.NewWeighted(maxUnfinishedBytes)}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	return c
-}
-
 // Context ends when the connection starts to close.
 func (c *Conn) Context() context.Context { return c.ctx }
 
 // InputContext ends with Context, or earlier when a shutdown needs the reader to continue.
 func (c *Conn) InputContext() context.Context { return cmp.Or(c.inputCtx, c.ctx) }
 
-// drainInput lets a reader that was blocked read what its client has sent. That client may have left.
-func (c *Conn) drainInput() {
+// EndInput ends InputContext. It requires Options.DrainsInput.
+func (c *Conn) EndInput() { c.cancelInput() }
+
+// DrainInput is EndInput, and lets a reader that was blocked read what its client has sent. That client may have left.
+func (c *Conn) DrainInput() {
 	isDrained := c.reader.isIdle.Load()
-	c.cancelInput()
+	c.EndInput()
 	for deadline := time.Now().Add(drainTimeout); !isDrained && c.ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(drainSilence / 50)
 		isDrained = c.reader.isIdle.Load() && c.hub.getTime()-time.Duration(c.reader.heardAt.Load()) >= drainSilence
@@ -140,7 +136,7 @@ func (c *Conn) shutDown(ctx context.Context) {
 		c.options.OnShutdown()
 	}
 	if c.options.DrainsInput {
-		c.drainInput()
+		c.DrainInput()
 	}
 	c.Close(CloseGoingAway, "use another node")
 	c.terminated.Wait()

@@ -56,7 +56,8 @@ type Options struct {
 	OnDrain func()
 	// OnShutdown runs before Hub.Shutdown or Hub.CloseAll closes the connection.
 	OnShutdown func()
-	// DrainsInput makes them first end InputContext, and wait for a reader that is not idle.
+	// DrainsInput makes them first end InputContext, and wait for a reader that is not idle. It also leaves the
+	// answer to the client's close frame to Receiver.HandleEnd.
 	DrainsInput bool
 }
 

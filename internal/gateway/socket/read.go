@@ -171,7 +171,9 @@ func (c *Conn) handleControlFrame(header ws.Header, frame io.Reader) error {
 	case ws.OpPong:
 		c.handlePong(payload)
 	case ws.OpClose:
-		c.Close(CloseNormal, "")
+		if !c.options.DrainsInput {
+			c.Close(CloseNormal, "")
+		}
 		return net.ErrClosed
 	}
 	return nil

@@ -26,7 +26,7 @@ const (
 // pendingEdit is an unacknowledged edit.
 type pendingEdit struct {
 	data []byte
-	// acquiredSizes has the argument of socket.Conn.Acquire for each update in data.
+	// acquiredSizes has the argument of socket.Conn.Acquire for each update that is merged in data.
 	acquiredSizes []int
 	// knownSeq is wire.Append.KnownSeq. It never changes once it is above 0.
 	knownSeq uint64
@@ -42,14 +42,6 @@ type appender struct {
 	// firstClientID may have edits that reach the room only after such a change.
 	firstClientID string
 	flags         uint32
-	worker        sync.WaitGroup
-	// hasDiscarded is set once enqueueEdits has discarded an edit, which a later one would overtake. sequencer.mutex guards it.
-	hasDiscarded bool
-	// isAdmissionOverdue is set once admitEditAfterClose has waited in vain. sequencer.mutex guards it.
-	isAdmissionOverdue bool
-	// deferred has the edits that wait for enqueueDeferred, and deferredMemory covers them. sequencer.mutex guards both.
-	deferred       [][]byte
-	deferredMemory *capacity.Reservation
 
 	// The goroutine of runWorker owns these fields. sent[0] has firstClientSeq.
 	firstClientSeq uint64
@@ -58,21 +50,23 @@ type appender struct {
 	inheritedHistoryID uint64
 	// failingSince is zero unless the last result was an error.
 	failingSince time.Time
-	// isDocumentFull is set if the worker has failed with document_too_large.
-	isDocumentFull bool
 
-	mutex                  sync.Mutex
-	queue                  [][]byte
-	isFinishing, hasFailed bool
+	mutex sync.Mutex
+	// updates has every unacknowledged one, oldest first. The worker has taken the first takenCount. Those up to
+	// admittedCount wait for it, and have their share of the connection's window and of the memory budget.
+	updates                   [][]byte
+	takenCount, admittedCount int
+	// unadmitted covers the rest, which only the node's queue can store. It is nil while there is none.
+	unadmitted *capacity.Reservation
+	// failure is the error for which the worker has given up, or nil.
+	failure *protocol.Error
+	// isFinishing is set after the connection's last message.
+	isFinishing bool
 	// historyID is the first history that recordHistory has received, or 0. isHistoryChanged is set after a second one.
 	historyID        uint64
 	isHistoryChanged bool
-	// interruptedEdits and the later unqueuedEdits were discarded by Shutdown. hasLostEdits is set if others were
-	// discarded earlier, which they must not overtake.
-	interruptedEdits, unqueuedEdits [][]byte
-	hasLostEdits                    bool
-	// signal wakes the worker. Both exist only while edits are unacknowledged.
-	signal chan struct{}
+	// signal wakes the worker, which closes stopped when it exits. Both are nil while no worker runs.
+	signal, stopped chan struct{}
 }
 
 func newAppender(c *connection, flags uint32) *appender {
@@ -112,51 +106,22 @@ func (a *appender) checkHistory() *wire.Error {
 	return nil
 }
 
-// enqueueEdits waits while the connection has too many unacknowledged bytes, or the node admits no edits.
-// The protocol has no refusal, and the room's keepalives continue. It discards edits only if the connection
-// is closed. releasedBytes is the part of the memory budget that the caller had reserved for edits until now.
-func (a *appender) enqueueEdits(releasedBytes int, edits ...[]byte) {
+// enqueueEdits waits while the connection has too many unacknowledged bytes, or the node admits no edits. The
+// protocol has no refusal, and the room's keepalives continue. It waits no longer once the connection is ending.
+// It requires sequencer.mutex.
+func (a *appender) enqueueEdits(edits ...[]byte) {
 	c := a.connection
 	c.socket.RecordClass(admission.Edit)
-	remainingBytes := sumLengths(edits)
 	for _, data := range edits {
-		releasedBytes -= len(data) + capacity.OperationBytes
-		switch {
-		case a.hasDiscarded:
-		case len(a.deferred) == 0 && a.admitEdit(c.socket.InputContext(), len(data)):
-			a.hasDiscarded = !a.enqueueAdmitted(data)
-		case len(a.deferred) > 0 || c.socket.Context().Err() == nil:
-			a.deferEdit(data)
-		default:
-			a.hasDiscarded = !a.admitEditAfterClose(len(data), remainingBytes, releasedBytes >= 0) || !a.enqueueAdmitted(data)
-		}
-		if a.hasDiscarded {
-			a.recordDiscarded(&a.unqueuedEdits, data)
-		}
-		remainingBytes -= len(data)
+		a.addUpdate(data, a.acceptsUpdates() && a.admitEdit(c.socket.InputContext(), len(data)))
 	}
 }
 
-// deferEdit lets the reader continue before a shutdown closes the connection, until the memory budget is full.
-func (a *appender) deferEdit(data []byte) {
-	h := a.connection.handler
-	if a.deferredMemory == nil {
-		a.deferredMemory = h.newExcessReservation()
-	}
-	a.deferred = append(a.deferred, data)
-	a.deferredMemory.Resize(a.deferredMemory.GetSizeBytes() + computeHeldBytes(data))
-	addedBytes := a.deferredMemory.GetSizeBytes() - computeHeldBytes(a.deferred[0])
-	if addedBytes > maxSmallHeldBytes && h.config.Gate.GetFreeBytes(admission.Edit) < 0 {
-		a.connection.closeWithError(capacity.ErrNoMemory)
-	}
-}
-
-// enqueueDeferred requires that the connection is closed.
-func (a *appender) enqueueDeferred() {
-	edits := a.deferred
-	a.deferred = nil
-	a.deferredMemory.Release()
-	a.enqueueEdits(0, edits...)
+// acceptsUpdates is false once an update has been left out, which a later one would overtake.
+func (a *appender) acceptsUpdates() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.failure == nil && a.unadmitted == nil
 }
 
 func sumLengths(updates [][]byte) (sizeBytes int) {
@@ -179,87 +144,99 @@ func (a *appender) admitEdit(ctx context.Context, sizeBytes int) bool {
 	return true
 }
 
-// admitEditAfterClose returns false only at Shutdown. Meanwhile it reserves the waitingBytes of this edit and the later
-// ones. They are in memory already, so they need no admission after Limits.RetryTimeout. If the memory budget has no
-// room for waitingBytes, an edit that wasReserved takes its memory back without waiting.
-func (a *appender) admitEditAfterClose(sizeBytes, waitingBytes int, wasReserved bool) bool {
-	c, h := a.connection, a.connection.handler
-	memory, excess := h.config.Gate.NewReservation(admission.Edit), h.newExcessReservation()
-	defer memory.Release()
-	defer excess.Release()
-	needsAdmission := !a.isAdmissionOverdue
-	switch waitingBytes += capacity.OperationBytes; {
-	case memory.TryResize(waitingBytes) == nil:
-	case wasReserved:
-		memory.Resize(waitingBytes)
-		needsAdmission = false
-	default:
-		excess.Resize(waitingBytes)
+func (a *appender) addUpdate(data []byte, isAdmitted bool) {
+	c, gate := a.connection, a.connection.handler.config.Gate
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.updates = append(a.updates, data)
+	if isAdmitted && a.failure == nil {
+		a.admittedCount++
+		a.wakeWorker()
+		return
 	}
-	if c.socket.AcquireWithContext(h.ctx, sizeBytes) != nil {
-		return false
+	if isAdmitted {
+		a.releaseUpdate(len(data))
 	}
-	if needsAdmission {
-		ctx, cancel := context.WithTimeout(h.ctx, h.config.Limits.RetryTimeout)
-		defer cancel()
-		if h.config.Gate.WaitToAdmitEdit(ctx, sizeBytes) == nil {
-			return true
-		}
-		a.isAdmissionOverdue = true
+	if a.unadmitted == nil {
+		a.unadmitted = c.handler.newExcessReservation()
 	}
-	h.config.Gate.ReserveEdit(sizeBytes)
-	return true
+	// The reader of an ending connection continues, until the memory budget is full.
+	previousBytes := a.unadmitted.GetSizeBytes()
+	a.unadmitted.Resize(previousBytes + computeHeldBytes(data))
+	if previousBytes > maxSmallHeldBytes && gate.GetFreeBytes(admission.Edit) < 0 {
+		c.closeWithError(capacity.ErrNoMemory)
+	}
 }
 
-// newExcessReservation is for the received updates of a closed connection that do not fit into the memory budget.
-// A connection reads no message after the first such one, and Hub.Upgrade admits no connection while they keep
-// the budget full, which bounds their total. The class Read leaves typing the minimum of the class Edit.
+// newExcessReservation is for the received updates of an ending connection that do not fit into the memory budget.
+// Hub.Upgrade admits no connection while they keep the budget full, which bounds their total. The class Read leaves
+// typing the minimum of the class Edit.
 func (h *Handler) newExcessReservation() *capacity.Reservation {
 	return h.config.Gate.NewReservation(admission.Read)
 }
 
-func (a *appender) enqueueAdmitted(data []byte) (isQueued bool) {
-	c := a.connection
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.hasFailed {
-		a.releaseUpdate(len(data))
-		return false
-	}
-	a.queue = append(a.queue, data)
+// wakeWorker requires a.mutex.
+func (a *appender) wakeWorker() {
 	if a.signal != nil {
 		notifyReceiver(a.signal)
-		return true
+		return
 	}
-	a.signal = make(chan struct{}, 1)
-	a.worker.Add(1)
-	c.room.appendingCount.Add(1)
-	c.handler.config.Gate.Tasks.Add(a.runWorker)
-	return true
+	a.signal, a.stopped = make(chan struct{}, 1), make(chan struct{})
+	a.connection.room.appendingCount.Add(1)
+	a.connection.handler.config.Gate.Tasks.Add(a.runWorker)
 }
 
-// stopIfIdle reports whether the worker must exit.
+// stopIfIdle reports whether the worker must exit. It requires that no edit is in flight.
 func (a *appender) stopIfIdle() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.queue) == 0 {
-		a.signal, a.queue, a.sent = nil, nil, nil
+	if a.takenCount < a.admittedCount {
+		return false
 	}
-	return a.signal == nil
+	if len(a.updates) == 0 {
+		a.updates = nil
+	}
+	close(a.stopped)
+	a.signal, a.stopped, a.sent = nil, nil, nil
+	a.connection.room.appendingCount.Add(-1)
+	return true
 }
 
-// waitUntilFinished waits until every edit is stored or has failed.
-func (a *appender) waitUntilFinished() {
+// waitForWorker returns when every admitted update is stored, the worker has given up, or ctx has ended.
+func (a *appender) waitForWorker(ctx context.Context) {
 	a.mutex.Lock()
-	a.isFinishing = true
+	stopped := a.stopped
 	a.mutex.Unlock()
-	a.worker.Wait()
-	a.mutex.Lock()
-	historyID := cmp.Or(a.inheritedHistoryID, a.historyID)
-	a.mutex.Unlock()
-	if !a.hasFailed {
-		a.connection.handler.releaseAuthor(a.connection.getAuthorKey(), author{*a.clientID.Load(), a.firstClientSeq, historyID})
+	if stopped != nil {
+		select {
+		case <-stopped:
+		case <-ctx.Done():
+		}
 	}
+}
+
+// finishInput follows the last enqueueEdits. It returns the unacknowledged updates, whose memory the caller must
+// account for, and the history that they depend on. The worker continues with those that are admitted.
+func (a *appender) finishInput() (updates [][]byte, historyID uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isFinishing = true
+	a.unadmitted.Release()
+	updates, a.updates = a.updates, slices.Clone(a.updates[:a.admittedCount])
+	return updates, a.historyID
+}
+
+// finish waits for the worker. It reports whether every update is stored, and why the worker has given up.
+func (a *appender) finish() (isStored bool, failure *protocol.Error) {
+	a.waitForWorker(context.Background())
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.failure == nil {
+		identity := author{*a.clientID.Load(), a.firstClientSeq, cmp.Or(a.inheritedHistoryID, a.historyID)}
+		a.connection.handler.releaseAuthor(a.connection.getAuthorKey(), identity)
+	}
+	isStored, a.updates = len(a.updates) == 0 && a.unadmitted == nil, nil
+	return isStored, a.failure
 }
 
 // checkInheritedAuthor abandons a client ID of another history, because a revival or a restore may have lost its last edits.
@@ -271,8 +248,6 @@ func (a *appender) checkInheritedAuthor() {
 }
 
 func (a *appender) runWorker() {
-	defer a.worker.Done()
-	defer a.connection.room.appendingCount.Add(-1)
 	a.checkInheritedAuthor()
 	for {
 		a.sendQueue()
@@ -289,16 +264,28 @@ func (a *appender) runWorker() {
 				a.recordHistory(ack.HistoryId)
 			}
 			if failure := a.handleResult(problem.FromWire(result.Error)); failure != nil {
-				a.isDocumentFull = failure.Code == protocol.CodeDocumentTooLarge
-				a.connection.closeWithError(failure)
-				a.discardEdits()
-				return
+				a.giveUp(failure)
 			}
 		case <-a.connection.handler.ctx.Done():
-			a.discardEdits()
-			return
+			a.giveUp(errShuttingDown)
 		}
 	}
+}
+
+// giveUp leaves the unacknowledged updates to the node's queue, and closes the connection.
+func (a *appender) giveUp(failure *protocol.Error) {
+	c := a.connection
+	if c.handler.ctx.Err() != nil {
+		failure = errShuttingDown
+	}
+	a.mutex.Lock()
+	a.failure = failure
+	a.mutex.Unlock()
+	a.takeAllUpdates()
+	if failure.Retryable {
+		c.socket.DrainInput() // The client may have left while its messages waited behind the window.
+	}
+	c.closeWithError(failure)
 }
 
 // sendQueue sends edits until the client's window is full or the queue is empty.
@@ -322,18 +309,16 @@ func (a *appender) sendQueue() {
 func (a *appender) takeUpdates(freeCount int) (updates [][]byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	count, byteCount := 0, 0
-	for _, data := range a.queue {
+	queue, count, byteCount := a.updates[a.takenCount:a.admittedCount], 0, 0
+	for _, data := range queue {
 		byteCount += len(data)
-		if count > 0 && (len(a.queue) <= freeCount || byteCount > maxMergeBytes) {
+		if count > 0 && (len(queue) <= freeCount || byteCount > maxMergeBytes) {
 			break
 		}
 		count++
 	}
-	updates = slices.Clone(a.queue[:count])
-	clear(a.queue[:count])
-	a.queue = a.queue[count:]
-	return updates
+	a.takenCount += count
+	return queue[:count]
 }
 
 func (a *appender) sendEdit(index int) {
@@ -391,11 +376,20 @@ func getRetryDelay(failure *protocol.Error) time.Duration {
 func (a *appender) acknowledgeEdits(count int) {
 	for _, edit := range a.sent[:count] {
 		a.releaseEdit(edit)
+		a.dropUpdates(len(edit.acquiredSizes))
 		a.failingSince = time.Time{}
 	}
 	clear(a.sent[:count])
 	a.sent = a.sent[count:]
 	a.firstClientSeq += uint64(count)
+}
+
+// dropUpdates forgets the first count updates, which are stored.
+func (a *appender) dropUpdates(count int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	clear(a.updates[:count])
+	a.updates, a.takenCount, a.admittedCount = a.updates[count:], a.takenCount-count, a.admittedCount-count
 }
 
 // resendEdits waits for the results of the later edits, and then sends all that may not be stored again.
@@ -430,26 +424,17 @@ func (a *appender) releaseUpdate(sizeBytes int) {
 	a.connection.handler.config.Gate.ReleaseEdit(sizeBytes)
 }
 
-// takeAllEdits removes the sent and the queued edits, which lets the connection's reader continue.
-func (a *appender) takeAllEdits() (edits [][]byte, isFinishing bool) {
+// takeAllUpdates forgets the edits in flight, and returns every admitted update. They lose their share of the
+// window, which lets the connection's reader continue.
+func (a *appender) takeAllUpdates() (updates [][]byte, isFinishing bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, edit := range a.sent {
 		a.releaseEdit(edit)
-		edits = append(edits, edit.data)
 	}
-	for _, data := range a.queue {
+	for _, data := range a.updates[a.takenCount:a.admittedCount] {
 		a.releaseUpdate(len(data))
 	}
-	edits = append(edits, a.queue...)
-	a.sent, a.queue = nil, nil
-	return edits, a.isFinishing
-}
-
-func (a *appender) discardEdits() {
-	a.mutex.Lock()
-	a.hasFailed = true
-	a.mutex.Unlock()
-	edits, _ := a.takeAllEdits()
-	a.recordDiscarded(&a.interruptedEdits, edits...)
+	a.sent, a.takenCount = nil, a.admittedCount
+	return a.updates[:a.takenCount], a.isFinishing
 }

@@ -16,7 +16,10 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/gatewaytest"
+	"github.com/bivane/fabric/internal/gateway/yjs/pending"
+	"github.com/bivane/fabric/internal/gateway/yjs/pending/pendingtest"
 	"github.com/bivane/fabric/internal/serving/service"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
@@ -46,6 +49,8 @@ type fixture struct {
 	t        *testing.T
 	service  *servicetest.Service
 	registry *prometheus.Registry
+	store    *pendingtest.Store
+	queue    *pending.Queue
 	token    string
 	// query follows the token in the URL of each new client.
 	query string
@@ -58,12 +63,18 @@ func startFixture(t *testing.T, config gateway.Config) *fixture {
 
 // startGateway starts another gateway on the same service.
 func (f *fixture) startGateway(config gateway.Config) *fixture {
+	return f.startOnStore(pendingtest.NewStore(), config)
+}
+
+func (f *fixture) startOnStore(store *pendingtest.Store, config gateway.Config) *fixture {
+	config.Gate = cmp.Or(config.Gate, capacitytest.NewLoop().Gate)
+	config.YjsQueue = store.OpenQueue(f.t, config.Gate)
 	registry := prometheus.NewRegistry()
 	config.YjsLimits.KeepaliveInterval = cmp.Or(config.YjsLimits.KeepaliveInterval, time.Hour)
 	config.YjsLimits.RefusalDelay = cmp.Or(config.YjsLimits.RefusalDelay, 100*time.Millisecond)
 	config.Service = cmp.Or[service.Service](config.Service, f.service)
 	config.Registerer = registry
-	return &fixture{Server: gatewaytest.Start(f.t, config), t: f.t, service: f.service, registry: registry}
+	return &fixture{Server: gatewaytest.Start(f.t, config), t: f.t, service: f.service, registry: registry, store: store, queue: config.YjsQueue}
 }
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
@@ -74,11 +85,17 @@ func (f *fixture) waitForSeq(seq uint64) {
 	f.waitUntil("the edits are stored", func() bool { return f.service.ReadAll(documentID).GetSeq() >= seq })
 }
 
-// waitForRelease returns when every room has ended, after its final compaction.
+// waitForRelease returns when every room has ended, after its final compaction, and the queue has stored what it can.
 func (f *fixture) waitForRelease() {
+	f.waitForRooms()
+	f.queue.RetryNow()
+	f.waitUntil("the queue is blocked or empty", f.queue.IsBlocked)
+	f.waitUntil("the compactions have ended", func() bool { return f.getMetric("bivane_yjs_pending_compactions") == 0 })
+}
+
+func (f *fixture) waitForRooms() {
 	f.waitUntil("the rooms are released", func() bool {
-		return f.getMetric("bivane_yjs_documents") == 0 && f.getMetric("bivane_yjs_memory_bytes") == 0 &&
-			f.getMetric("bivane_yjs_pending_compactions") == 0
+		return f.getMetric("bivane_yjs_documents") == 0 && f.getMetric("bivane_yjs_memory_bytes") == 0
 	})
 }
 

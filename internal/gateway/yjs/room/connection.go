@@ -58,8 +58,6 @@ type connection struct {
 	appender  *appender
 	sequencer *sequencer
 	isBot     bool
-	// finishBatch is nil unless the connection has replayed saved updates. finishWriting calls it under Handler.mutex.
-	finishBatch func(unstored *UnstoredUpdates, isResumable bool)
 
 	// room.mutex guards member.
 	member member
@@ -89,7 +87,11 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	// An unhealthy node may have a wrong clock, so its refusal of a token is not final.
 	healthFailure := h.config.CheckHealth()
 	grant, tokenFailure := h.config.Verifier.Authorize(c.token, documentID, auth.Read)
-	if failure := cmp.Or(idFailure, queryFailure, healthFailure, tokenFailure); failure != nil {
+	failure := cmp.Or(idFailure, queryFailure, healthFailure, tokenFailure)
+	if failure == nil && grant.Allows(documentID, auth.Write) {
+		failure = h.config.Queue.AdmitWriter()
+	}
+	if failure != nil {
 		c.closeWithError(failure)
 		c.socket.Serve(c)
 		return
@@ -113,7 +115,7 @@ func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDel
 	c.socket.Serve(c)
 }
 
-// joinRoom takes the options that the client and its token determine. closeDocument must follow.
+// joinRoom takes the options that the client and its token determine. HandleEnd must follow.
 func (c *connection) joinRoom(options service.OpenOptions) {
 	h := c.handler
 	c.room, c.sessionID, c.subject, c.isBot = h.acquireRoom(options.DocumentID), generateClientID(), options.Subject, options.IsBot
@@ -128,23 +130,28 @@ func (c *connection) joinRoom(options service.OpenOptions) {
 	c.session = h.config.Service.Open(options, &connectionListener{connection: c})
 }
 
-// closeDocument waits until the connection's updates are stored.
-func (c *connection) closeDocument() {
+// HandleEnd implements socket.Receiver. It answers a client's close frame only after the handover, so after a
+// clean close no crash of the node loses the client's updates, unless the disk had no space for them.
+func (c *connection) HandleEnd(err error) {
+	if c.room == nil {
+		c.closeAfterEnd(err)
+		return
+	}
+	c.stopWatchingToken()
 	c.room.removeMember(c)
 	c.session.Close()
-	if c.appender != nil {
-		c.finishWriting()
-		c.handler.compactor.removeWriter(c.room.documentID)
+	defer c.handler.releaseRoom(c.room)
+	if c.appender == nil {
+		c.closeAfterEnd(err)
+		return
 	}
-	c.handler.releaseRoom(c.room)
+	result := c.handOverUpdates()
+	c.closeAfterEnd(err)
+	c.finishWriting(result)
+	c.handler.compactor.removeWriter(c.room.documentID)
 }
 
-// HandleEnd implements socket.Receiver.
-func (c *connection) HandleEnd(err error) {
-	if c.room != nil {
-		defer c.closeDocument()
-		defer c.stopWatchingToken()
-	}
+func (c *connection) closeAfterEnd(err error) {
 	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
 		c.closeWithCode(terminalCloseBase+http.StatusBadRequest, newViolation(err))
 	} else if errors.Is(err, capacity.ErrNoMemory) {
@@ -251,7 +258,7 @@ func (c *connection) subtractStored(payload []byte) (*yjs.Update, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.room.subtractStored(update), nil
+	return lockedDocument{c.room}.Subtract(update), nil
 }
 
 func (c *connection) sendMessage(messageType yjs.MessageType, payload []byte) (isWritable bool) {

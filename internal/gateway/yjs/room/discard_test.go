@@ -2,6 +2,7 @@ package room_test
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -35,8 +36,8 @@ func (f *fixture) appendWithoutGateway(data []byte) {
 	}}}, func(*wire.Response) {})
 }
 
-func (f *fixture) waitUntilHeld(loop *capacitytest.Loop) {
-	f.waitUntil("the update is held", func() bool { return loop.GetReservedBytes(admission.Edit) > 0 })
+func (f *fixture) waitUntilQueued() {
+	f.waitUntil("the update is queued", func() bool { return f.queue.CountEntries() > 0 })
 }
 
 func TestHeldChangeIsStoredAfterTheMemoryBudgetHasFilled(t *testing.T) {
@@ -45,7 +46,7 @@ func TestHeldChangeIsStoredAfterTheMemoryBudgetHasFilled(t *testing.T) {
 	f.postEdits(storedEdit)
 	first, second := encodeInsertion(1, 4, "new"), encodeInsertion(1, 7, "er")
 	f.sendAndLeave(yjs.StateVector{1: 4}, first, second)
-	f.waitUntilHeld(loop)
+	f.waitUntilQueued()
 	release := exhaustMemory(loop)
 	f.appendWithoutGateway(offlineEdit)
 	time.Sleep(service.RequestTimeout + 4*settleDelay)
@@ -120,6 +121,7 @@ func TestChangesOfClosedConnectionsExceedTheMemoryBudgetByAtMostOne(t *testing.T
 		author.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 4}.Encode())
 		author.expectMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
 		author.expectMessage(yjs.MessageSyncStep2, emptyUpdate)
+		f.store.FailAfter(0)
 		author.sendMessage(yjs.MessageUpdate, change)
 		author.expectClose(websocket.StatusTryAgainLater, "overloaded")
 		expected = append(expected, change)
@@ -127,18 +129,18 @@ func TestChangesOfClosedConnectionsExceedTheMemoryBudgetByAtMostOne(t *testing.T
 		time.Sleep(settleDelay)
 	}
 	release()
+	f.store.FailAfter(math.MaxInt)
 	f.appendWithoutGateway(offlineEdit)
 	f.requireStored(expected...)
 }
 
-func TestUnreservedChangeOfAClosedConnectionIsReservedOnceMemoryIsFree(t *testing.T) {
+func TestUnreservedChangeOfAClosedConnectionIsQueued(t *testing.T) {
 	loop := capacitytest.NewLoop()
 	f := startFixture(t, gateway.Config{Gate: loop.Gate})
 	f.postEdits(storedEdit)
 	release := f.holdWithoutMemory(loop, laterChanges["replacement"])
 	release()
-	f.waitUntilHeld(loop)
-	time.Sleep(service.RequestTimeout + 4*settleDelay)
+	f.waitUntilQueued()
 	f.appendWithoutGateway(offlineEdit)
 	f.requireStored(storedEdit, offlineEdit, laterChanges["replacement"])
 }
@@ -155,31 +157,14 @@ func (f *fixture) holdWithoutMemory(loop *capacitytest.Loop, change []byte) (rel
 	return release
 }
 
-// isolatedService fails the first isolatedRoomCount subscriptions.
-type isolatedService struct {
-	service.Service
-	roomCount atomic.Int64
-}
-
-const isolatedRoomCount = 8
-
-func (s *isolatedService) Open(options service.OpenOptions, listener service.Listener) service.Session {
-	if !options.SkipHistory && s.roomCount.Add(1) <= isolatedRoomCount {
-		listener.HandleError(wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "injected"))
-	}
-	return s.Service.Open(options, listener)
-}
-
-func TestShutdownWaitsForAHeldChangeWhoseRoomWasReplaced(t *testing.T) {
+func TestShutdownWaitsForAQueuedChange(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
 	f.postEdits(storedEdit)
-	loop, isolation := capacitytest.NewLoop(), &isolatedService{Service: f.service}
-	outage := &outageService{Service: isolation, ended: make(chan struct{})}
-	f = f.startGateway(gateway.Config{Service: outage, Gate: loop.Gate})
+	outage := &outageService{Service: f.service, ended: make(chan struct{}), failure: wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "injected")}
+	f = f.startGateway(gateway.Config{Service: outage})
 	f.sendAndLeave(yjs.StateVector{1: 3}, offlineEdit)
-	f.waitUntilHeld(loop)
-	close(outage.ended)
-	f.waitUntil("the room is replaced", func() bool { return isolation.roomCount.Load() > 1 })
+	f.waitUntilQueued()
+	time.AfterFunc(settleDelay, func() { close(outage.ended) })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	require.NoError(t, f.Shutdown(ctx))

@@ -5,7 +5,8 @@
 // come from that state, so neither is ever ahead of what is stored.
 //
 // The protocol has no acks. An update is therefore stored or its connection is closed, and the
-// client then sends it again in answer to the next state vector.
+// client then sends it again in answer to the next state vector. A client may not return, so a connection
+// that ends hands its unstored updates to the node's pending.Queue.
 package room
 
 import (
@@ -22,14 +23,15 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -42,7 +44,10 @@ const (
 	maxIdleAuthors  = 1 << 16
 )
 
-var errCancelled = protocol.NewError(protocol.CodeUnavailable, "the request was cancelled")
+var (
+	errCancelled    = protocol.NewError(protocol.CodeUnavailable, "the request was cancelled")
+	errShuttingDown = protocol.NewError(protocol.CodeShuttingDown, "the node is shutting down")
+)
 
 // Config holds the dependencies of a Handler. All are goroutine-safe.
 type Config struct {
@@ -57,8 +62,9 @@ type Config struct {
 	Limits      Limits
 	// MaxConnections is the limit of Hub.
 	MaxConnections int
-	// CreateSpillFile may be nil, and held updates then stay in memory.
-	CreateSpillFile func() (SpillFile, error)
+	// Queue and ClusterVersion are required only for ServeSocket, StartReleaser and Shutdown.
+	Queue          *pending.Queue
+	ClusterVersion *version.Gate
 }
 
 // Limits holds the timeouts of Yjs clients. A zero field takes its default.
@@ -73,7 +79,8 @@ type Limits struct {
 	// DownloadTimeout is the age of a client's unfinished download from which its next connection gets the
 	// document in parts. It must be below the client's timeout of 30 s. The default is 25 s.
 	DownloadTimeout time.Duration
-	// RetryTimeout is how long updates are retried without progress, also after their client has left. The default is 1 min.
+	// RetryTimeout is how long a connection retries its updates without progress before it leaves them to the queue.
+	// The default is 1 min.
 	RetryTimeout time.Duration
 }
 
@@ -86,12 +93,10 @@ type Handler struct {
 	cancel      context.CancelFunc
 	largeInputs chan struct{}
 	histories   historyQueue
-	reloadSlots *semaphore.Weighted
-	spiller     spiller
-	retention   retention
+	releaser    sync.WaitGroup
 	// roomBytes is the memory of all rooms.
 	roomBytes atomic.Int64
-	// writerCount counts the connections for which finishWriting has not returned.
+	// writerCount counts the connections that may still add an entry to the queue.
 	writerCount atomic.Int64
 	compactor   *compactor
 	eraser      *eraser
@@ -104,15 +109,8 @@ type Handler struct {
 	mutex       sync.Mutex
 	rooms       map[string]*room
 	idleAuthors *simplelru.LRU[authorKey, author]
-	// reloads has those that wait for reloadSlots, by document ID.
-	reloads map[string]*reload
-	// exclusiveReload holds all reloadSlots, or is nil.
-	exclusiveReload *reload
 	// unreleasedRooms also has the failed rooms that others have replaced in rooms.
 	unreleasedRooms map[*room]struct{}
-	// unstored has the updates that Shutdown has interrupted, and replays those that ResumeUpdates is retrying.
-	unstored []*UnstoredUpdates
-	replays  []*replay
 }
 
 // authorKey has the subject because a client ID belongs to one.
@@ -137,9 +135,6 @@ func New(config Config) *Handler {
 	h := &Handler{
 		config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}, refusals: newRefusals(),
 		largeInputs: make(chan struct{}, maxLargeInputs), histories: historyQueue{gate: config.Gate},
-		reloads: map[string]*reload{}, reloadSlots: semaphore.NewWeighted(reloadSlotCount),
-		spiller:   spiller{createFile: config.CreateSpillFile, restoreSlots: make(chan struct{}, maxRestoredCount)},
-		retention: retention{spiller: spiller{createFile: config.CreateSpillFile}},
 	}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)
@@ -149,9 +144,10 @@ func New(config Config) *Handler {
 	return h
 }
 
-// Shutdown waits until the updates of the closed connections are stored and the pending compactions
-// have ended, or until ctx ends. ListUnstoredUpdates then returns the remaining updates.
+// Shutdown waits until the updates of the closed connections are stored or lack a dependency and the pending
+// compactions have ended, or until ctx ends. The remaining updates are in the queue after WaitForHandovers.
 func (h *Handler) Shutdown(ctx context.Context) {
+	defer h.releaser.Wait()
 	defer h.cancel()
 	defer context.AfterFunc(ctx, h.cancel)()
 	defer h.compactor.waitForWorkers()
@@ -165,15 +161,14 @@ func (h *Handler) Shutdown(ctx context.Context) {
 			return
 		}
 	}
+	// This process may be the last that the node's disk has.
+	h.config.Queue.RetryNow()
+	waitUntil(ctx, h.config.Queue.IsBlocked)
 }
 
 func (h *Handler) acquireRoom(documentID string) *room {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.acquireRoomLocked(documentID)
-}
-
-func (h *Handler) acquireRoomLocked(documentID string) *room {
 	acquired := h.rooms[documentID]
 	if acquired == nil || acquired.failure.Load() != nil {
 		acquired = newRoom(h, documentID)

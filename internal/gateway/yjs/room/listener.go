@@ -3,7 +3,6 @@ package room
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -26,8 +25,6 @@ type events struct {
 	memberHeads                map[*connection]*wire.Page
 	failure                    *wire.Error
 	isKeepaliveDue, isHoldOver bool
-	// mayBeCreated makes a room that has not found its document look for it again.
-	mayBeCreated bool
 }
 
 func (e *events) isPaused() bool {
@@ -42,10 +39,7 @@ type inbox struct {
 	// historyID is 0 until the subscription opens, which precedes all content of the room.
 	historyID atomic.Uint64
 	// headSeq is the document's last seq when the subscription opened.
-	headSeq                             atomic.Uint64
-	receivedPageCount, appliedPageCount atomic.Int64
-	// overloadedAt is the time of the subscription's last error with the code overloaded, or nil.
-	overloadedAt atomic.Pointer[time.Time]
+	headSeq atomic.Uint64
 
 	tasks   *nonblocking.TaskQueue
 	process func()
@@ -77,7 +71,6 @@ func (i *inbox) takeEvents() (taken events, found bool) {
 
 func (i *inbox) HandlePage(page *wire.Page) (acceptsMore bool) {
 	i.knownSeq.Store(page.Seq)
-	i.receivedPageCount.Add(1)
 	i.updateEvents(func(pending *events) {
 		pending.pages = append(pending.pages, page)
 		pending.pageBytes += page.SizeVT()
@@ -98,9 +91,6 @@ func (i *inbox) HandlePresence(changes []*wire.Presence) {
 }
 
 func (i *inbox) HandleError(failure *wire.Error) {
-	if failure.Code == wire.ErrorCode_ERROR_CODE_OVERLOADED {
-		i.overloadedAt.Store(new(time.Now()))
-	}
 	// The session retries by itself. Only a client that leaves an isolated site can do better.
 	if !failure.IsRetryable() || failure.Code == wire.ErrorCode_ERROR_CODE_SITE_ISOLATED {
 		i.updateEvents(func(pending *events) { pending.failure = failure })

@@ -27,6 +27,9 @@ func registerMetrics(h *Handler) metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bivane_yjs_delayed_refusals", Help: "Connections of y-websocket clients that wait for a repeated refusal.",
 	}, func() float64 { return float64(h.refusals.delayedCount.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bivane_yjs_queued_connections", Help: "Closed y-websocket connections whose updates wait in this node's store.",
+	}, func() float64 { return float64(h.config.Queue.CountEntries()) })
 	return metrics{
 		compactions: factory.NewCounter(prometheus.CounterOpts{
 			Name: "bivane_yjs_compactions_total", Help: "Snapshots that this node wrote for Yjs documents.",

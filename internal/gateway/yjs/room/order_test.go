@@ -86,6 +86,16 @@ func (s *outageService) Open(options service.OpenOptions, listener service.Liste
 	return s.Service.Open(options, listener)
 }
 
+// Submit fails until ended is closed.
+func (s *outageService) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
+	select {
+	case <-s.ended:
+		s.Service.Submit(documentID, request, done)
+	default:
+		done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "injected"))
+	}
+}
+
 func TestHeldChangeIsStoredAfterAnOutageThatOutlastsItsClient(t *testing.T) {
 	for name, failure := range map[string]*wire.Error{
 		"no answer":     nil,

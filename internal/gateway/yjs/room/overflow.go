@@ -35,16 +35,13 @@ func (a *appender) storeOverflow() (failure *protocol.Error) {
 	o := &overflow{appender: a, memory: h.config.Gate.NewReservation(admission.Edit), excess: h.newExcessReservation()}
 	defer o.memory.Release()
 	defer o.excess.Release()
-	defer func() {
-		if failure != nil {
-			a.recordDiscarded(&a.interruptedEdits, o.edits...)
-		}
-	}()
 	a.renewAuthor()
 	for refusalCount, progressAt := 0, time.Now(); refusalCount < overflowAttemptCount; {
-		edits, isFinishing := a.takeAllEdits()
-		o.addEdits(edits)
-		failure = o.storeUpdates()
+		edits, isFinishing := a.takeAllUpdates()
+		o.addEdits(edits[len(o.edits):])
+		if failure = o.storeUpdates(); failure == nil {
+			a.dropUpdates(len(o.edits))
+		}
 		isFull := failure.GetCode() == protocol.CodeDocumentTooLarge
 		if isFull {
 			a.connection.sendWarning(failure)
@@ -106,7 +103,7 @@ func (a *appender) appendSynchronously(request *wire.Append) *protocol.Error {
 		}
 		return problem.FromWire(response.Error)
 	case <-a.connection.handler.ctx.Done():
-		return protocol.NewError(protocol.CodeShuttingDown, "the node is shutting down")
+		return errShuttingDown
 	}
 }
 

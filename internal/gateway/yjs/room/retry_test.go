@@ -1,6 +1,7 @@
 package room_test
 
 import (
+	"bytes"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,8 +32,10 @@ func (f *fixture) sendAndLeave(vector yjs.StateVector, updates ...[]byte) {
 }
 
 func (f *fixture) requireStored(updates ...[]byte) {
+	expected := compactUpdates(updates)
+	f.waitUntil("the updates are stored", func() bool { return bytes.Equal(expected, f.mergeStored()) })
 	f.waitForRelease()
-	require.Equal(f.t, compactUpdates(updates), f.mergeStored())
+	require.Equal(f.t, expected, f.mergeStored())
 }
 
 func TestHeldChangeIsStoredAfterTheRetriedUpdateOfAnEarlierConnection(t *testing.T) {

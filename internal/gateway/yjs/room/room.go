@@ -45,12 +45,6 @@ type room struct {
 	// loadEnded is closed when isLoaded or failure is set, or the document is not found.
 	loadEnded chan struct{}
 	isLoaded  atomic.Bool
-	// abandonedBytes is the size at which the memory budget has refused the room before hadCurrentMember was set.
-	abandonedBytes atomic.Int64
-	// exceedsCapacity is set if a reload that mayExceedBudget has failed, because a part of its document exceeds the whole budget.
-	exceedsCapacity atomic.Bool
-	// lacksHeadroom is set once the room has memory that only admitReload has granted.
-	lacksHeadroom atomic.Bool
 
 	// processInbox owns these fields. subscription is nil while the document does not exist.
 	subscription        service.Session
@@ -117,7 +111,6 @@ func (r *room) processInbox() {
 		}
 		startedAt := time.Now()
 		interval := r.processEvents(batch)
-		r.inbox.appliedPageCount.Add(int64(len(batch.pages)))
 		if r.hasEnded = r.failure.Load() != nil || r.isReleased(); r.hasEnded {
 			r.keepaliveTimer.Stop()
 			r.closeSubscription()
@@ -153,7 +146,7 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 		batch.failure = nil
 	}
 	r.isCreated = r.isCreated || len(batch.memberHeads) > 0
-	if (r.isCreated || batch.mayBeCreated) && r.subscription == nil {
+	if r.isCreated && r.subscription == nil {
 		r.openSubscription()
 	}
 	isAdmitted := r.head != nil && r.history.seq >= r.head.Seq
@@ -191,7 +184,7 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 	} else if r.hasReachedHead() {
 		r.isLoaded.Store(true)
 	}
-	if (isMissing || r.isLoaded.Load() || r.failure.Load() != nil) && r.getLoadSignal() != nil {
+	if (isMissing || r.isLoaded.Load() || r.failure.Load() != nil) && r.isLoading() {
 		close(r.loadEnded)
 	}
 	for c := range r.joining {
@@ -272,8 +265,11 @@ func (r *room) sendKeepalives() {
 	r.keepaliveTimer.Reset(nonblocking.AlignDelay(delay, interval/20))
 }
 
-func (r *room) subtractStored(update *yjs.Update) *yjs.Update {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.history.document.Subtract(update)
+func (r *room) isLoading() bool {
+	select {
+	case <-r.loadEnded:
+		return false
+	default:
+		return true
+	}
 }

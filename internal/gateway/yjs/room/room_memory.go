@@ -52,24 +52,15 @@ func (r *room) chargeMemory(isAdmitted bool) (failure *protocol.Error) {
 		r.admittedBytes = min(r.admittedBytes, sizeBytes)
 	} else if failure = r.memory.TryResize(sizeBytes); failure == nil {
 		r.admittedBytes = sizeBytes
-	} else if r.admitReload(sizeBytes) {
-		r.memory.Resize(sizeBytes)
-		r.lacksHeadroom.Store(true)
-		failure = nil
 	}
 	r.handler.roomBytes.Add(int64(r.memory.GetSizeBytes() - previousBytes))
 	return failure
 }
 
-func (r *room) isLoadedWithoutHeadroom() bool {
-	return r.lacksHeadroom.Load() && r.isLoaded.Load() && r.failure.Load() == nil
-}
-
-// abandonLoad frees a history that no member has received. A connection with held updates would
-// otherwise keep it in memory during their retries. It requires room.mutex.
+// abandonLoad frees a history that no member has received. A writer's connection keeps the room for
+// up to firstInputTimeout, and then during the retries of its appender. It requires room.mutex.
 func (r *room) abandonLoad() {
 	if h := &r.history; !r.hadCurrentMember {
-		r.abandonedBytes.Store(int64(h.document.MemoryBytes()))
 		h.document, h.seq, h.storedBytes = yjs.Document{Yield: h.document.Yield, KeepsDeleted: h.document.KeepsDeleted}, 0, 0
 	}
 }

@@ -2,9 +2,8 @@ package room_test
 
 import (
 	"fmt"
-	"os"
+	"math"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,12 +19,49 @@ import (
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
+	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
+const smallBudgetBytes = 1 << 20
+
+// singleBatchService gives a room its head and its first page in one batch. A room that has
+// processed its head alone may grow by 4 MiB without admission.
+type singleBatchService struct{ *servicetest.Service }
+
+func (s singleBatchService) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	defer s.Run(func() {})
+	return s.Service.Open(options, listener)
+}
+
+// sendToFailingRoom sends updates on a connection that is closed because its document exceeds the free half of the budget.
+func sendToFailingRoom(t *testing.T, limits room.Limits, state yjs.StateVector, updates ...[]byte) (*fixture, *capacitytest.Loop) {
+	f, loop := startFixture(t, gateway.Config{}), capacitytest.NewLoop()
+	f.postEdits(storedEdit, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/2)))
+	loop.SetMemory(smallBudgetBytes, 0)
+	loop.Reserve(admission.Read, smallBudgetBytes/2)
+	f = f.startGateway(gateway.Config{Service: singleBatchService{f.service}, Gate: loop.Gate, YjsLimits: limits})
+	author := f.dialClient()
+	author.sendMessage(yjs.MessageSyncStep1, state.Encode())
+	for _, update := range updates {
+		author.sendMessage(yjs.MessageUpdate, update)
+		time.Sleep(100 * time.Millisecond)
+	}
+	author.expectClose(websocket.StatusTryAgainLater, "overloaded")
+	return f, loop
+}
+
+func TestChangeThatWaitsForADependencyKeepsNoDocumentInMemory(t *testing.T) {
+	f, loop := sendToFailingRoom(t, room.Limits{}, yjs.StateVector{1: 4}, laterChanges["replacement"])
+	f.waitForRelease()
+	require.Equal(t, smallBudgetBytes/2, loop.GetReservedBytes(admission.Read))
+	f.appendWithoutGateway(offlineEdit)
+	f.waitForSeq(4)
+}
+
 // holdBeyondBudget makes each of many open connections send a change that follows offlineEdit, and leave.
-func holdBeyondBudget(t *testing.T, loop *capacitytest.Loop, createSpillFile func() (room.SpillFile, error)) (requireAllStored func()) {
+func holdBeyondBudget(t *testing.T, loop *capacitytest.Loop, spaceBytes int) (requireAllStored func()) {
 	const changeBytes, clientCount = 60 << 10, 60
-	f := startFixture(t, gateway.Config{Gate: loop.Gate, YjsLimits: room.Limits{RetryTimeout: time.Hour}, CreateSpillFile: createSpillFile})
+	f := startFixture(t, gateway.Config{Gate: loop.Gate, YjsLimits: room.Limits{RetryTimeout: time.Hour}})
 	f.postEdits(storedEdit)
 	var authors []*client
 	for range clientCount {
@@ -36,6 +72,7 @@ func holdBeyondBudget(t *testing.T, loop *capacitytest.Loop, createSpillFile fun
 		authors = append(authors, author)
 	}
 	loop.SetMemory(smallBudgetBytes, 0)
+	f.store.SetSpace(spaceBytes)
 	expected := [][]byte{storedEdit, offlineEdit}
 	for index, author := range authors {
 		change := encodeInsertion(2+index, 0, strings.Repeat("x", changeBytes))
@@ -53,7 +90,7 @@ func holdBeyondBudget(t *testing.T, loop *capacitytest.Loop, createSpillFile fun
 
 func TestHeldChangesOfManyClosedConnectionsLeaveMemoryForEdits(t *testing.T) {
 	loop := capacitytest.NewLoop()
-	requireAllStored := holdBeyondBudget(t, loop, nil)
+	requireAllStored := holdBeyondBudget(t, loop, 0)
 	require.Eventually(t, func() bool { return loop.AdmitEdit(capacity.MaxSmallInputBytes) == nil }, testTimeout, time.Millisecond)
 	loop.ReleaseEdit(capacity.MaxSmallInputBytes)
 	requireAllStored()
@@ -61,19 +98,16 @@ func TestHeldChangesOfManyClosedConnectionsLeaveMemoryForEdits(t *testing.T) {
 
 func TestHeldChangesOfManyClosedConnectionsStayWithinTheMemoryBudget(t *testing.T) {
 	loop := capacitytest.NewLoop()
-	directory := &spillDirectory{path: t.TempDir()}
-	requireAllStored := holdBeyondBudget(t, loop, directory.createFile)
+	requireAllStored := holdBeyondBudget(t, loop, math.MaxInt)
 	require.LessOrEqual(t, loop.GetReservedBytes(admission.Edit)+loop.GetReservedBytes(admission.Read), smallBudgetBytes*3/2)
 	requireAllStored()
-	require.Zero(t, directory.openCount.Load())
 }
 
 func TestOpenDocumentGrowsOnlyWithinTheMemoryBudget(t *testing.T) {
 	loop := capacitytest.NewLoop()
 	f := startFixture(t, gateway.Config{Gate: loop.Gate})
 	f.postEdits(storedEdit)
-	f.sendAndLeave(yjs.StateVector{1: 4}, laterChanges["replacement"])
-	f.waitUntil("the document is loaded", func() bool { return f.getMetric("bivane_yjs_memory_bytes") > 0 })
+	f.connectClient()
 	initialBytes := f.getMetric("bivane_yjs_memory_bytes")
 	loop.SetMemory(smallBudgetBytes, smallBudgetBytes)
 	f.appendWithoutGateway(encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes)))
@@ -85,43 +119,8 @@ func TestOpenDocumentGrowsOnlyWithinTheMemoryBudget(t *testing.T) {
 	knownbug.ExpectFailure(t, symptom)
 }
 
-type spillDirectory struct {
-	path      string
-	openCount atomic.Int64
-}
-
-type countedSpillFile struct {
-	*os.File
-	directory *spillDirectory
-}
-
-func (d *spillDirectory) createFile() (room.SpillFile, error) {
-	d.openCount.Add(1)
-	file, err := os.CreateTemp(d.path, "")
-	return countedSpillFile{file, d}, err
-}
-
-func (f countedSpillFile) Close() error {
-	f.directory.openCount.Add(-1)
-	return f.File.Close()
-}
-
-func TestStopSavesASpilledChange(t *testing.T) {
-	loop, directory := capacitytest.NewLoop(), &spillDirectory{path: t.TempDir()}
-	f := startFixture(t, gateway.Config{Gate: loop.Gate, CreateSpillFile: directory.createFile})
-	f.postEdits(storedEdit)
-	change := encodeInsertion(1, 4, strings.Repeat("x", savedUpdateBytes))
-	release := f.holdWithoutMemory(loop, change)
-	f.waitUntil("the change is spilled", func() bool { return directory.openCount.Load() > 0 })
-	release()
-	saved := f.stopGateway()
-	f.appendWithoutGateway(offlineEdit)
-	f.resumeUpdates(room.Limits{}, saved)
-	f.requireStored(storedEdit, offlineEdit, change)
-}
-
-// holdWithoutRoomMemory returns an error unless a held change is stored in a document with largeEdits, while half of the budget is in use.
-func holdWithoutRoomMemory(t *testing.T, retryTimeout time.Duration, largeEdits ...[]byte) (symptom error) {
+// holdWithoutRoomMemory requires that a held change is stored in a document with largeEdits, while half of the budget is in use.
+func holdWithoutRoomMemory(t *testing.T, largeEdits ...[]byte) {
 	loop := capacitytest.NewLoop()
 	f := startFixture(t, gateway.Config{})
 	f.postEdits(storedEdit)
@@ -129,24 +128,16 @@ func holdWithoutRoomMemory(t *testing.T, retryTimeout time.Duration, largeEdits 
 	loop.SetMemory(smallBudgetBytes, 0)
 	loop.Reserve(admission.Read, smallBudgetBytes/2)
 	outage := &outageService{Service: f.service, ended: make(chan struct{})}
-	f = f.startGateway(gateway.Config{Service: outage, Gate: loop.Gate, YjsLimits: room.Limits{RetryTimeout: retryTimeout}})
+	f = f.startGateway(gateway.Config{Service: outage, Gate: loop.Gate})
 	f.sendAndLeave(yjs.StateVector{1: 3}, offlineEdit)
 	close(outage.ended)
-	f.waitUntil("the retries have ended", func() bool { return f.GetYjsHandler().CountWriters() == 0 })
-	if seq := f.service.ReadAll(documentID).Seq; seq < uint64(2+len(largeEdits)) {
-		symptom = fmt.Errorf("the document has seq %d without the held change", seq)
-	}
+	f.waitForSeq(uint64(2 + len(largeEdits)))
 	loop.Release(admission.Read, smallBudgetBytes/2)
 	loop.SetMemory(1<<30, 0)
-	return symptom
 }
 
 func TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime(t *testing.T) {
-	require.NoError(t, holdWithoutRoomMemory(t, 2*time.Second, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/2))))
-}
-
-func TestOnlyReloadNeedsNoHeadroom(t *testing.T) {
-	require.NoError(t, holdWithoutRoomMemory(t, time.Hour, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/8))))
+	holdWithoutRoomMemory(t, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/2)))
 }
 
 func TestHeldChangeIsStoredInADocumentThatExceedsTheWholeBudget(t *testing.T) {
@@ -154,10 +145,10 @@ func TestHeldChangeIsStoredInADocumentThatExceedsTheWholeBudget(t *testing.T) {
 	for index := range 16 {
 		edits = append(edits, encodeInsertion(2+index, 0, strings.Repeat("x", smallBudgetBytes)))
 	}
-	knownbug.ExpectFailure(t, holdWithoutRoomMemory(t, 2*time.Second, edits...))
+	holdWithoutRoomMemory(t, edits...)
 }
 
-// overloadedService refuses each subscription with overloaded until ended is closed.
+// overloadedService refuses each subscription and each request with overloaded until ended is closed.
 type overloadedService struct {
 	service.Service
 	ended chan struct{}
@@ -173,6 +164,15 @@ func (s overloadedService) Open(options service.OpenOptions, listener service.Li
 		}
 	}
 	return s.Service.Open(options, listener)
+}
+
+func (s overloadedService) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
+	select {
+	case <-s.ended:
+		s.Service.Submit(documentID, request, done)
+	default:
+		done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "injected"))
+	}
 }
 
 func TestHeldChangeIsStoredAfterAnOverloadThatOutlastsTheRetryTimeout(t *testing.T) {
@@ -209,9 +209,7 @@ func TestHeldChangeWaitsForItsDependencyAfterADelayedLoad(t *testing.T) {
 	f.sendAndLeave(yjs.StateVector{1: 4}, change)
 	time.Sleep(2 * retryTimeout)
 	close(overload.ended)
-	f.waitUntil("the document is loaded", func() bool {
-		return f.getMetric("bivane_yjs_memory_bytes") > 0 || f.GetYjsHandler().CountWriters() == 0
-	})
+	f.waitForRelease()
 	time.Sleep(settleDelay)
 	f.appendWithoutGateway(offlineEdit)
 	f.requireStored(storedEdit, offlineEdit, change)

@@ -1,0 +1,123 @@
+package cluster_test
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
+	"github.com/bivane/fabric/internal/harness/emulation"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
+)
+
+func TestUpdateOfAClientThatHasLeftSurvivesAStopOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkUpdateAfterRestart(t, "new", stopOnFullDisk))
+}
+
+func TestUpdateThatExceedsTheReserveSurvivesAStopOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkUpdateAfterRestart(t, strings.Repeat("x", 1<<20), stopOnFullDisk))
+}
+
+func TestUpdateOfAClientThatHasLeftSurvivesAPowerLoss(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkUpdateAfterRestart(t, strings.Repeat("x", 3<<20), cutPower))
+}
+
+func TestUpdateThatTheStoreCannotWriteSurvivesInTheReserve(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkUpdateAfterRestart(t, "new", leaveOnFullDisk))
+}
+
+func TestLargeUpdateThatTheStoreCannotWriteSurvivesAStop(t *testing.T) {
+	t.Parallel()
+	// The node may notice its isolation, and close the connection, before the disk is full.
+	knownbug.AllowFailure(t, checkUpdateAfterRestart(t, strings.Repeat("x", 1<<20), leaveOnFullDisk))
+}
+
+func cutPower(t *testing.T, _ *launcher.Cluster, stopping *launcher.Node, leave func()) {
+	leave()
+	require.NoError(t, stopping.CutPower())
+}
+
+func leaveOnFullDisk(t *testing.T, cluster *launcher.Cluster, stopping *launcher.Node, leave func()) {
+	require.NoError(t, cluster.AddFault(t.Context(), "disk", emulation.Fault{Nodes: []string{stopping.Name}, DiskFull: true}))
+	stopOnFullDisk(t, cluster, stopping, leave)
+}
+
+func stopOnFullDisk(t *testing.T, cluster *launcher.Cluster, stopping *launcher.Node, leave func()) {
+	leave()
+	require.NoError(t, cluster.AddFault(t.Context(), "disk", emulation.Fault{Nodes: []string{stopping.Name}, DiskFull: true}))
+	if err := stopping.Terminate(t.Context()); err != nil {
+		require.ErrorContains(t, err, "no space left on device")
+	}
+	require.NoError(t, cluster.RemoveFault(t.Context(), "disk"))
+}
+
+// checkUpdateAfterRestart sends text to an isolated node. stop must close the connection with leave, and end the node.
+func checkUpdateAfterRestart(t *testing.T, text string, stop func(t *testing.T, cluster *launcher.Cluster, stopping *launcher.Node, leave func())) error {
+	cluster := launchertest.Start(t, launcher.Config{})
+	owner, stopping := cluster.Nodes()[0], cluster.Nodes()[3]
+	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 0, "old")), nil)
+	endPartition := emulateFault(emulation.Fault{Isolate: true})(t, cluster, stopping)
+	socket := sendBeforeSync(t, stopping, yjs.StateVector{1: 3}, yjstest.EncodeInsertion(1, 3, text))
+	stop(t, cluster, stopping, func() { _ = socket.Close(websocket.StatusNormalClosure, "") }) // The node may close first.
+	require.NoError(t, endPartition())
+	require.NoError(t, stopping.Start())
+	require.NoError(t, stopping.WaitReady(t.Context()))
+	if waitForSeq(t, owner, 2) < 2 {
+		return errors.New("the stopping node has discarded the update")
+	}
+	return nil
+}
+
+func TestUpdateThatLacksADependencyOutlivesItsNode(t *testing.T) {
+	t.Parallel()
+	nodes := launchertest.Start(t, launcher.Config{}).Nodes()
+	owner, lost := nodes[0], nodes[3]
+	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 0, "old")), nil)
+	// The deletion follows an offline edit, which the client has not sent.
+	socket := sendBeforeSync(t, lost, yjs.StateVector{1: 4}, yjstest.EncodeDeletion(1, 0, 3))
+	require.NoError(t, socket.Close(websocket.StatusNormalClosure, ""))
+	require.NoError(t, waitForMetric("bivane_yjs_queued_connections", nodes[3:], func(sum int) bool { return sum == 0 }))
+	require.NoError(t, lost.Kill())
+	var page struct{ Seq int }
+	retryRequest(t, http.MethodGet, owner.ClientURL+"/v1/docs/notes", "", &page)
+	require.Equal(t, 1, page.Seq)
+	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 3, "a")), nil)
+	require.Equal(t, 3, waitForSeq(t, owner, 3))
+}
+
+// sendBeforeSync returns the connection of a client with vector that has sent update.
+func sendBeforeSync(t *testing.T, node *launcher.Node, vector yjs.StateVector, update []byte) *websocket.Conn {
+	socket, _, err := websocket.Dial(t.Context(), node.ClientURL+"/yjs/notes", nil)
+	require.NoError(t, err)
+	encoded := vector.Encode()
+	for _, message := range [][]byte{
+		slices.Concat(yjs.EncodeMessageHeader(yjs.MessageSyncStep1, len(encoded)), encoded),
+		slices.Concat(yjs.EncodeMessageHeader(yjs.MessageUpdate, len(update)), update),
+	} {
+		require.NoError(t, socket.Write(t.Context(), websocket.MessageBinary, message))
+	}
+	return socket
+}
+
+// waitForSeq returns the document's seq once that is minSeq, or after a timeout.
+func waitForSeq(t *testing.T, node *launcher.Node, minSeq int) int {
+	const retryTimeout = 20 * time.Second
+	var page struct{ Seq int }
+	for deadline := time.Now().Add(retryTimeout); page.Seq < minSeq && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		retryRequest(t, http.MethodGet, node.ClientURL+"/v1/docs/notes", "", &page)
+	}
+	return page.Seq
+}
