@@ -18,6 +18,7 @@ linters:
             - "**/internal/format/{disk,location}/*.go"
             - "**/internal/network/{clusterstate,coordinate,link,membership,overlay,reachability}/*.go"
             - "**/internal/serving/{cache,routing,service,session}/*.go"
+            - "!**/internal/document/test/**"
             - "!$test"
           deny:
             - { pkg: net, desc: protocol packages do no I/O }

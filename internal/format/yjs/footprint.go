@@ -237,7 +237,8 @@ func (s *FootprintScan) Advance() bool {
 
 // Finish runs the remaining steps.
 func (s *FootprintScan) Finish() (*Footprint, error) {
-	for !s.Advance() {
+	for !s.IsDone() {
+		s.Advance()
 	}
 	return s.footprint, s.err
 }
