@@ -103,6 +103,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [large-yjs-changes.md](decisions/large-yjs-changes.md): changes above the edit limit, and documents at the size limit.
 - [y-websocket-clients.md](decisions/y-websocket-clients.md): serving `y-websocket` clients that cannot be changed.
 - [pending-y-websocket-updates.md](decisions/pending-y-websocket-updates.md): one durable queue for the updates of clients that have left.
+- [provider-sync.md](decisions/provider-sync.md): the sync of a provider by state vector, and reads from the merged document.
 - [yjs-provider-state.md](decisions/yjs-provider-state.md): what "saved" means in `YjsProvider`.
 
 ### Performance across the layers

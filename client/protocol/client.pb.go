@@ -654,8 +654,10 @@ type Hello struct {
 	NetworkId *uint32 `protobuf:"varint,11,opt,name=network_id,json=networkId,proto3,oneof" json:"network_id,omitempty"`
 	// The node has just started, so its sites, RTTs and coordinates may be wrong. A search is worth repeating soon.
 	HasProvisionalSites *bool `protobuf:"varint,12,opt,name=has_provisional_sites,json=hasProvisionalSites,proto3,oneof" json:"has_provisional_sites,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node takes Open.yjs_state_vector.
+	HasYjsSync    *bool `protobuf:"varint,13,opt,name=has_yjs_sync,json=hasYjsSync,proto3,oneof" json:"has_yjs_sync,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -733,6 +735,13 @@ func (x *Hello) GetNetworkId() uint32 {
 func (x *Hello) GetHasProvisionalSites() bool {
 	if x != nil && x.HasProvisionalSites != nil {
 		return *x.HasProvisionalSites
+	}
+	return false
+}
+
+func (x *Hello) GetHasYjsSync() bool {
+	if x != nil && x.HasYjsSync != nil {
+		return *x.HasYjsSync
 	}
 	return false
 }
@@ -1040,6 +1049,10 @@ type Open struct {
 	// The user cannot see the document, as in a background tab. The session then stops pulling the
 	// document toward this site as soon as somebody else types.
 	Hidden *bool `protobuf:"varint,22,opt,name=hidden,proto3,oneof" json:"hidden,omitempty"`
+	// The encoded state vector of what the client has received from the document, which may understate that. It requires yjs.
+	// In place of the edits from after to Opened.seq, the first page may then have a snapshot of only what the vector lacks,
+	// with all deletions. Content that was deleted before the Open is not in it.
+	YjsStateVector []byte `protobuf:"bytes,23,opt,name=yjs_state_vector,json=yjsStateVector,proto3,oneof" json:"yjs_state_vector,omitempty"`
 	// An Append follows at once. A busy node then admits the Open with the priority of an edit.
 	HasEdits *bool `protobuf:"varint,29,opt,name=has_edits,json=hasEdits,proto3,oneof" json:"has_edits,omitempty"`
 	// The client is searching for a nearer site. For 3 s the session does not pull the document toward this one.
@@ -1160,6 +1173,13 @@ func (x *Open) GetHidden() bool {
 		return *x.Hidden
 	}
 	return false
+}
+
+func (x *Open) GetYjsStateVector() []byte {
+	if x != nil {
+		return x.YjsStateVector
+	}
+	return nil
 }
 
 func (x *Open) GetHasEdits() bool {
@@ -1649,7 +1669,9 @@ type Page struct {
 	Edits    []*Edit   `protobuf:"bytes,5,rep,name=edits,proto3" json:"edits,omitempty"`
 	// Changes when a restore or a revival replaces the document's edits, after which a seq may name
 	// another edit. It is from 1 to 2^53 - 1, and only equality has a meaning.
-	HistoryId     uint64 `protobuf:"varint,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"varint,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The first edit that the answer to Open.yjs_state_vector omits because it is not a Yjs v1 update.
+	InvalidSeq    *uint64 `protobuf:"varint,7,opt,name=invalid_seq,json=invalidSeq,proto3,oneof" json:"invalid_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1722,6 +1744,13 @@ func (x *Page) GetEdits() []*Edit {
 func (x *Page) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Page) GetInvalidSeq() uint64 {
+	if x != nil && x.InvalidSeq != nil {
+		return *x.InvalidSeq
 	}
 	return 0
 }
@@ -2764,6 +2793,8 @@ type Response struct {
 	Location *Location `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
 	// For CompactYjsDocument.
 	SnapshotBytes uint64 `protobuf:"varint,6,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	// For StoreYjsUpdate: the edits up to this seq hold all of the update.
+	Seq *uint64 `protobuf:"varint,7,opt,name=seq,proto3,oneof" json:"seq,omitempty"`
 	// For Create with generates_id.
 	DocumentId    *string `protobuf:"bytes,15,opt,name=document_id,json=documentId,proto3,oneof" json:"document_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2838,6 +2869,13 @@ func (x *Response) GetLocation() *Location {
 func (x *Response) GetSnapshotBytes() uint64 {
 	if x != nil {
 		return x.SnapshotBytes
+	}
+	return 0
+}
+
+func (x *Response) GetSeq() uint64 {
+	if x != nil && x.Seq != nil {
+		return *x.Seq
 	}
 	return 0
 }
@@ -3320,7 +3358,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x10presence_refused\x18\x0e \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x0fpresenceRefused\x12,\n" +
 	"\x04busy\x18\x0f \x01(\v2\x16.bivane.client.v1.BusyH\x00R\x04busy\x12$\n" +
 	"\ravoid_site_ms\x18\x10 \x01(\rH\x00R\vavoidSiteMsB\x06\n" +
-	"\x04body\"\xc2\x02\n" +
+	"\x04body\"\xfa\x02\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12,\n" +
@@ -3330,10 +3368,13 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	" \x01(\fH\x00R\asiteMap\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"network_id\x18\v \x01(\rH\x01R\tnetworkId\x88\x01\x01\x127\n" +
-	"\x15has_provisional_sites\x18\f \x01(\bH\x02R\x13hasProvisionalSites\x88\x01\x01B\v\n" +
+	"\x15has_provisional_sites\x18\f \x01(\bH\x02R\x13hasProvisionalSites\x88\x01\x01\x12%\n" +
+	"\fhas_yjs_sync\x18\r \x01(\bH\x03R\n" +
+	"hasYjsSync\x88\x01\x01B\v\n" +
 	"\t_site_mapB\r\n" +
 	"\v_network_idB\x18\n" +
-	"\x16_has_provisional_sites\"\xf1\x01\n" +
+	"\x16_has_provisional_sitesB\x0f\n" +
+	"\r_has_yjs_sync\"\xf1\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x12\x12\n" +
@@ -3358,7 +3399,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x11max_message_bytes\x18\x02 \x01(\rR\x0fmaxMessageBytes\x12,\n" +
 	"\x12max_presence_bytes\x18\x03 \x01(\rR\x10maxPresenceBytes\x12!\n" +
 	"\fmax_sessions\x18\x04 \x01(\rR\vmaxSessions\x128\n" +
-	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\xf9\x03\n" +
+	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\xbd\x04\n" +
 	"\x04Open\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +
@@ -3374,12 +3415,14 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"history_id\x18\t \x01(\x04R\thistoryId\x12\x15\n" +
 	"\x03yjs\x18\x14 \x01(\bH\x00R\x03yjs\x88\x01\x01\x12&\n" +
 	"\fkeep_deleted\x18\x15 \x01(\bH\x01R\vkeepDeleted\x88\x01\x01\x12\x1b\n" +
-	"\x06hidden\x18\x16 \x01(\bH\x02R\x06hidden\x88\x01\x01\x12 \n" +
-	"\thas_edits\x18\x1d \x01(\bH\x03R\bhasEdits\x88\x01\x01\x12%\n" +
-	"\vprovisional\x18\x1e \x01(\bH\x04R\vprovisional\x88\x01\x01B\x06\n" +
+	"\x06hidden\x18\x16 \x01(\bH\x02R\x06hidden\x88\x01\x01\x12-\n" +
+	"\x10yjs_state_vector\x18\x17 \x01(\fH\x03R\x0eyjsStateVector\x88\x01\x01\x12 \n" +
+	"\thas_edits\x18\x1d \x01(\bH\x04R\bhasEdits\x88\x01\x01\x12%\n" +
+	"\vprovisional\x18\x1e \x01(\bH\x05R\vprovisional\x88\x01\x01B\x06\n" +
 	"\x04_yjsB\x0f\n" +
 	"\r_keep_deletedB\t\n" +
-	"\a_hiddenB\f\n" +
+	"\a_hiddenB\x13\n" +
+	"\x11_yjs_state_vectorB\f\n" +
 	"\n" +
 	"_has_editsB\x0e\n" +
 	"\f_provisional\"\xae\x01\n" +
@@ -3421,7 +3464,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1b\n" +
 	"\tstored_at\x18\x03 \x03(\tR\bstoredAt\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xcf\x01\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\"\x85\x02\n" +
 	"\x04Page\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -3429,7 +3472,10 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\v2\x1a.bivane.client.v1.SnapshotR\bsnapshot\x12,\n" +
 	"\x05edits\x18\x05 \x03(\v2\x16.bivane.client.v1.EditR\x05edits\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x06 \x01(\x04R\thistoryIdJ\x04\b\v\x10\x10\"0\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryId\x12$\n" +
+	"\vinvalid_seq\x18\a \x01(\x04H\x00R\n" +
+	"invalidSeq\x88\x01\x01B\x0e\n" +
+	"\f_invalid_seqJ\x04\b\v\x10\x10\"0\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x82\x01\n" +
@@ -3495,16 +3541,18 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05Fence\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x19\n" +
 	"\bis_retry\x18\x02 \x01(\bR\aisRetry\"\b\n" +
-	"\x06Delete\"\xc3\x02\n" +
+	"\x06Delete\"\xe2\x02\n" +
 	"\bResponse\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.bivane.client.v1.ErrorR\x05error\x12-\n" +
 	"\x05route\x18\x02 \x01(\v2\x17.bivane.client.v1.RouteR\x05route\x12*\n" +
 	"\x04page\x18\x03 \x01(\v2\x16.bivane.client.v1.PageR\x04page\x12\x18\n" +
 	"\acreated\x18\x04 \x01(\bR\acreated\x126\n" +
 	"\blocation\x18\x05 \x01(\v2\x1a.bivane.client.v1.LocationR\blocation\x12%\n" +
-	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12$\n" +
-	"\vdocument_id\x18\x0f \x01(\tH\x00R\n" +
-	"documentId\x88\x01\x01B\x0e\n" +
+	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x15\n" +
+	"\x03seq\x18\a \x01(\x04H\x00R\x03seq\x88\x01\x01\x12$\n" +
+	"\vdocument_id\x18\x0f \x01(\tH\x01R\n" +
+	"documentId\x88\x01\x01B\x06\n" +
+	"\x04_seqB\x0e\n" +
 	"\f_document_id\"\x98\x02\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
@@ -3688,6 +3736,7 @@ func file_bivane_client_v1_client_proto_init() {
 	file_bivane_client_v1_client_proto_msgTypes[5].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[9].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[12].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[16].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[25].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Create)(nil),

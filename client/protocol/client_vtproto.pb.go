@@ -359,6 +359,10 @@ func (m *Hello) CloneVT() *Hello {
 		tmpVal := *rhs
 		r.HasProvisionalSites = &tmpVal
 	}
+	if rhs := m.HasYjsSync; rhs != nil {
+		tmpVal := *rhs
+		r.HasYjsSync = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -494,6 +498,11 @@ func (m *Open) CloneVT() *Open {
 	if rhs := m.Hidden; rhs != nil {
 		tmpVal := *rhs
 		r.Hidden = &tmpVal
+	}
+	if rhs := m.YjsStateVector; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.YjsStateVector = tmpBytes
 	}
 	if rhs := m.HasEdits; rhs != nil {
 		tmpVal := *rhs
@@ -679,6 +688,10 @@ func (m *Page) CloneVT() *Page {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Edits = tmpContainer
+	}
+	if rhs := m.InvalidSeq; rhs != nil {
+		tmpVal := *rhs
+		r.InvalidSeq = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1104,6 +1117,10 @@ func (m *Response) CloneVT() *Response {
 	r.Created = m.Created
 	r.Location = m.Location.CloneVT()
 	r.SnapshotBytes = m.SnapshotBytes
+	if rhs := m.Seq; rhs != nil {
+		tmpVal := *rhs
+		r.Seq = &tmpVal
+	}
 	if rhs := m.DocumentId; rhs != nil {
 		tmpVal := *rhs
 		r.DocumentId = &tmpVal
@@ -1904,6 +1921,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasYjsSync != nil {
+		i--
+		if *m.HasYjsSync {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.HasProvisionalSites != nil {
 		i--
 		if *m.HasProvisionalSites {
@@ -2257,6 +2284,15 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.YjsStateVector != nil {
+		i -= len(m.YjsStateVector)
+		copy(dAtA[i:], m.YjsStateVector)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.YjsStateVector)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.Hidden != nil {
 		i--
@@ -2770,6 +2806,11 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InvalidSeq != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InvalidSeq))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.HistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
@@ -3771,6 +3812,11 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.Seq != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Seq))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.SnapshotBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotBytes))
 		i--
@@ -4548,6 +4594,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.HasProvisionalSites != nil {
 		n += 2
 	}
+	if m.HasYjsSync != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4693,6 +4742,10 @@ func (m *Open) SizeVT() (n int) {
 	}
 	if m.Hidden != nil {
 		n += 3
+	}
+	if m.YjsStateVector != nil {
+		l = len(m.YjsStateVector)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasEdits != nil {
 		n += 3
@@ -4886,6 +4939,9 @@ func (m *Page) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
+	}
+	if m.InvalidSeq != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.InvalidSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5282,6 +5338,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.SnapshotBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotBytes))
+	}
+	if m.Seq != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Seq))
 	}
 	if m.DocumentId != nil {
 		l = len(*m.DocumentId)
@@ -6908,6 +6967,27 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.HasProvisionalSites = &b
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasYjsSync", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.HasYjsSync = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7855,6 +7935,40 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Hidden = &b
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YjsStateVector", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.YjsStateVector = append(m.YjsStateVector[:0], dAtA[iNdEx:postIndex]...)
+			if m.YjsStateVector == nil {
+				m.YjsStateVector = []byte{}
+			}
+			iNdEx = postIndex
 		case 29:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasEdits", wireType)
@@ -9060,6 +9174,26 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvalidSeq", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InvalidSeq = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11236,6 +11370,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seq", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Seq = &v
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DocumentId", wireType)

@@ -19,7 +19,6 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/harness/knownbug"
-	"github.com/bivane/fabric/internal/serving/mailbox"
 )
 
 // storeYjsEdits leaves a Yjs document as a writer does whose node has crashed.
@@ -31,7 +30,7 @@ func (f *fixture) storeYjsEditsAs(subject string, edits ...[]byte) {
 	f.service.AddFlags("notes", wire.FlagYjs)
 }
 
-func TestReadersWaitWhileDeletedTextCannotBeErased(t *testing.T) {
+func TestReadersGetNoDeletedTextWhileItCannotBeErased(t *testing.T) {
 	f := startGateway(t, gateway.Config{})
 	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
@@ -41,37 +40,56 @@ func TestReadersWaitWhileDeletedTextCannotBeErased(t *testing.T) {
 			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the queue is full"))
 		}
 	})
-	outcome, _ := f.sendRaw("GET /v1/docs/notes?limit=1", "")
-	require.Equal(t, "503 unavailable", outcome)
 	viewer, observer := f.dialSocket(), f.dialSocket()
 	viewer.sendMessages(`id: 1 open {document_id: "notes" client_id: "viewer"}`, `id: 1 set_presence {data: "state"}`)
-	require.Equal(t, protocol.CodeUnavailable, readUntil(viewer, (*protocol.ServerMessage).GetStalled).Code)
-
-	f.service.SetInterceptor(nil)
-	page := readUntil(viewer, (*protocol.ServerMessage).GetPage)
-	require.EqualValues(t, 2, page.Snapshot.Seq)
-	require.NotContains(t, page.String(), "secret")
+	for _, page := range []*protocol.Page{f.readPage("limit: 1"), readUntil(viewer, (*protocol.ServerMessage).GetPage)} {
+		require.EqualValues(t, 2, page.Snapshot.Seq)
+		require.NotContains(t, page.String(), "secret")
+	}
 	observer.sendMessages(`id: 1 open {document_id: "notes" client_id: "observer"}`)
 	require.Equal(t, "state", string(readUntil(observer, (*protocol.ServerMessage).GetPresence).Changes[0].Data))
+
+	f.service.SetInterceptor(nil)
+	f.waitForErasure()
 }
 
-// holdSnapshots makes each snapshot wait until release is called. Like a node's mailbox, it refuses a request that has waited too long.
-func (f *fixture) holdSnapshots() (release func()) {
+// waitForErasure waits until the document no longer stores the text "secret".
+func (f *fixture) waitForErasure() {
+	require.Eventually(f.t, func() bool { return !strings.Contains(f.service.ReadAll("notes").String(), "secret") }, testTimeout, time.Millisecond)
+}
+
+// readPage sends a Read with the fields readFields.
+func (f *fixture) readPage(readFields string) *protocol.Page {
+	socket := f.dialSocket()
+	socket.sendMessages(fmt.Sprintf(`id: 1 request {document_id: "notes" read {%s}}`, readFields))
+	response := readUntil(socket, (*protocol.ServerMessage).GetResponse)
+	require.Nil(f.t, response.Error)
+	return response.Page
+}
+
+// holdRequests makes each request for which isHeld is true wait until release is called.
+func (f *fixture) holdRequests(isHeld func(*wire.Request) bool) (release func()) {
 	released := make(chan struct{})
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
-		switch {
-		case request.GetElapsed() >= mailbox.MaxWait:
-			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "a node's mailbox refuses this request"))
-		case request.GetSnapshot() == nil:
+		if !isHeld(request) {
 			done(execute())
-		default:
-			go func() {
-				<-released
-				f.service.Run(func() { done(execute()) })
-			}()
+			return
 		}
+		go func() {
+			<-released
+			f.service.Run(func() { done(execute()) })
+		}()
 	})
 	return func() { close(released) }
+}
+
+func (f *fixture) holdSnapshots() (release func()) {
+	return f.holdRequests(func(request *wire.Request) bool { return request.GetSnapshot() != nil })
+}
+
+// holdMerges delays the merge for a reader that continues after a seq, which reads the document from its start.
+func (f *fixture) holdMerges() (release func()) {
+	return f.holdRequests(func(request *wire.Request) bool { return request.GetRead() != nil && request.GetRead().After == 0 })
 }
 
 // readFirstPage opens a session with the fields openFields.
@@ -90,75 +108,75 @@ func requireStall(t *testing.T, socket *testSocket) {
 	require.Equal(t, protocol.CodeUnavailable, failure.Code)
 }
 
-func TestEditorGetsNoDeletedTextDuringASlowErasure(t *testing.T) {
-	f := startGateway(t, gateway.Config{})
-	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
-	release, editor := f.holdSnapshots(), f.dialSocket()
-	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true}`, `id: 1 append {first_client_seq: 1 edits: "\0\0"}`)
-	require.Nil(t, editor.readResult().Error)
-	requireStall(t, editor)
-	release()
-	require.NotContains(t, readUntil(editor, (*protocol.ServerMessage).GetPage).String(), "secret")
+func TestEditorAppendsDuringASlowMerge(t *testing.T) {
+	for _, openFields := range []string{"", formatStateVector(yjs.StateVector{1: 2})} {
+		t.Run(openFields, func(t *testing.T) {
+			t.Parallel()
+			f := startGateway(t, gateway.Config{})
+			f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a "), yjstest.EncodeInsertion(1, 2, "secret"), yjstest.EncodeDeletion(1, 2, 6))
+			release, editor := f.holdMerges(), f.dialSocket()
+			editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1 `+openFields+`}`,
+				`id: 1 append {first_client_seq: 1 edits: "\0\0"}`)
+			require.Nil(t, editor.readResult().Error)
+			requireStall(t, editor)
+			release()
+			require.NotContains(t, readUntil(editor, (*protocol.ServerMessage).GetPage).String(), "secret")
+		})
+	}
 }
 
-func TestEditorRepeatsAFailedErasure(t *testing.T) {
-	f, snapshotCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
-	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+func TestEditorRepeatsAFailedMerge(t *testing.T) {
+	f, readCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a "), yjstest.EncodeInsertion(1, 2, "secret"), yjstest.EncodeDeletion(1, 2, 6))
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
-		if request.GetSnapshot() != nil && snapshotCount.Add(1) <= 2 {
-			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the queue is full"))
+		if request.GetRead() != nil && readCount.Add(1) <= 2 {
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the owner is unreachable"))
 		} else {
 			done(execute())
 		}
 	})
-	require.NotContains(t, f.readFirstPage("editor: true").String(), "secret")
+	require.NotContains(t, f.readFirstPage("editor: true after: 1").String(), "secret")
 }
 
 func TestReadersBesideAnEditorGetNoDeletedTextDuringASlowErasure(t *testing.T) {
 	f := startGateway(t, gateway.Config{})
 	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
-	release, editor, viewer := f.holdSnapshots(), f.dialSocket(), f.dialSocket()
+	release, editor := f.holdSnapshots(), f.dialSocket()
 	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 2}`)
 	readUntil(editor, (*protocol.ServerMessage).GetOpened)
-	viewer.sendMessages(`id: 1 open {document_id: "notes" client_id: "viewer"}`)
-	outcome, _ := f.sendRaw("GET /v1/docs/notes", "")
-	requireStall(t, viewer)
-	require.Equal(t, "503 unavailable", outcome)
+	require.NotContains(t, f.readFirstPage("").String(), "secret")
+	require.NotContains(t, f.readPage("").String(), "secret")
 
 	release()
-	require.NotContains(t, readUntil(viewer, (*protocol.ServerMessage).GetPage).String(), "secret")
+	f.waitForErasure()
 	// The editor's own deletion of the first character needs no further erasure.
-	defer f.holdSnapshots()()
 	editor.sendMessages(`id: 1 append {first_client_seq: 1 edits: "\0\1\1\1\0\1"}`)
 	require.Nil(t, editor.readResult().Error)
-	outcome, _ = f.sendRaw("GET /v1/docs/notes", "")
-	require.Contains(t, outcome, "200")
+	require.Len(t, f.readPage("").Edits, 1)
 }
 
-func TestReadSucceedsAfterAnErasureThatOutlastsTheMailboxLimit(t *testing.T) {
+// A node cannot tell a crashed writer from a silent one at once, so this is the document as its owner sees it until then.
+func TestPlainSessionGetsNoDeletedTextBeforeTheOwnerNoticesACrash(t *testing.T) {
 	f := startGateway(t, gateway.Config{})
+	writer := f.dialSocket()
+	writer.sendMessages(`id: 1 open {document_id: "notes" client_id: "writer" editor: true}`)
+	readUntil(writer, (*protocol.ServerMessage).GetOpened)
 	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
-	time.AfterFunc(mailbox.MaxWait+200*time.Millisecond, f.holdSnapshots())
-	startedAt := time.Now()
-	outcome, _ := f.sendRaw("GET /v1/docs/notes", "")
-	// A slow machine may reach the erasure's timeout.
-	if outcome != "503 unavailable" || time.Since(startedAt) < 4*time.Second {
-		require.Contains(t, outcome, "200")
+	require.NotContains(t, f.readFirstPage("editor: true "+formatStateVector(nil)).String(), "secret")
+	var symptom error
+	if strings.Contains(f.readFirstPage("editor: true").String(), "secret") {
+		symptom = errors.New("the plain session's first page has the deleted text")
 	}
+	knownbug.ExpectFailure(t, symptom)
 }
 
-func TestReadSucceedsIfItsOwnerLearnsOfAnEditorDuringTheErasure(t *testing.T) {
-	f, readCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
-	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
-	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
-		if request.GetRead() != nil {
-			response := execute()
-			response.Page.HasNoEditor = readCount.Add(1) == 1
-			done(response)
-		}
-	})
-	outcome, _ := f.sendRaw("GET /v1/docs/notes", "")
-	require.Contains(t, outcome, "200")
+func TestReaderGetsTheInvalidEditsThatACompactionWouldKeep(t *testing.T) {
+	f := startGateway(t, gateway.Config{})
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), []byte("not an update"), yjstest.EncodeDeletion(1, 2, 6))
+	snapshot := f.readPage("").Snapshot
+	f.waitForErasure()
+	require.Contains(t, string(snapshot.Data), "not an update")
+	require.Equal(t, f.service.ReadAll("notes").Snapshot.Data, snapshot.Data)
 }
 
 func encodeMapWrite(clientID int, value string) []byte {
@@ -202,44 +220,40 @@ func TestResumedEditorGetsNoDeletedText(t *testing.T) {
 }
 
 func TestResumedEditorOnASlowLinkGetsItsAckSoonAfterAnErasure(t *testing.T) {
-	// A link of 1 Mbit/s carries maxBytes in the 10 s of P5.
-	const documentBytes, maxBytes = 2_000_000, 1_250_000
+	const documentBytes = 2_000_000
 	f := startGateway(t, gateway.Config{})
 	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, strings.Repeat("x", documentBytes)),
 		yjstest.EncodeInsertion(1, documentBytes, "secret"), yjstest.EncodeDeletion(1, documentBytes, 6))
+	f.readPage("")
+	f.waitForErasure()
 	editor, received := f.dialSocket(), &bytes.Buffer{}
 	editor.input = io.TeeReader(editor.input, received)
-	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1}`)
-	readUntil(editor, (*protocol.ServerMessage).GetOpened)
+	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1 ` +
+		formatStateVector(yjs.StateVector{1: documentBytes}) + `}`)
+	require.EqualValues(t, 3, readUntil(editor, (*protocol.ServerMessage).GetPage).Snapshot.GetSeq())
 	editor.sendMessages(`id: 1 append {first_client_seq: 1 edits: "\0\0"}`)
 	require.Nil(t, editor.readResult().Error)
-	var symptom error
-	if received.Len() > maxBytes {
-		symptom = fmt.Errorf("%d bytes precede the ack, although the editor missed only two small edits", received.Len())
-	}
-	knownbug.AllowFailure(t, symptom)
+	require.Less(t, received.Len(), 1000)
 }
 
 func TestResumedEditorGetsNoMapValueThatLostToAnEarlierEdit(t *testing.T) {
-	f := startGateway(t, gateway.Config{})
-	f.storeYjsEdits(encodeMapWrite(2, "public"), encodeMapWrite(1, "secret"))
-	var symptom error
-	if strings.Contains(f.readFirstPage("editor: true after: 1").String(), "secret") {
-		symptom = errors.New("the missed edit has the losing map value")
+	for _, openFields := range []string{"editor: true", "editor: false", "editor: true " + formatStateVector(yjs.StateVector{2: 1})} {
+		f := startGateway(t, gateway.Config{})
+		f.storeYjsEdits(encodeMapWrite(2, "public"), encodeMapWrite(1, "secret"))
+		require.NotContains(t, f.readFirstPage(openFields+" after: 1").String(), "secret", openFields)
 	}
-	knownbug.ExpectFailure(t, symptom)
 }
 
-func TestEditorOpensADocumentWithoutDeletionsWithoutAnotherRequest(t *testing.T) {
+func TestEditorOpensASmallDocumentWithoutAnotherRequest(t *testing.T) {
 	f, requestCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
 	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a"), yjstest.EncodeInsertion(1, 1, "b"))
 	f.service.SetInterceptor(func(_ string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		requestCount.Add(1)
 		done(execute())
 	})
-	editor := f.dialSocket()
-	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1}`)
-	require.Len(t, readUntil(editor, (*protocol.ServerMessage).GetPage).Edits, 1)
+	require.Len(t, f.readFirstPage("editor: true").Edits, 2)
+	require.Len(t, f.readFirstPage("editor: true after: 1").Edits, 1)
+	require.EqualValues(t, 2, f.readFirstPage("editor: true "+formatStateVector(nil)).Snapshot.GetSeq())
 	require.Zero(t, requestCount.Load())
 }
 
@@ -250,7 +264,7 @@ func TestDocumentWithoutDeletedTextIsCheckedOnceAndKeepsItsEdits(t *testing.T) {
 		requestCount.Add(1)
 		done(execute())
 	})
-	for _, expectedCount := range []int{3, 4} {
+	for _, expectedCount := range []int{2, 3} {
 		f.sendRaw("GET /v1/docs/notes?limit=1", "")
 		require.Len(t, f.service.ReadAll("notes").Edits, 2)
 		require.Equal(t, expectedCount, int(requestCount.Load()))

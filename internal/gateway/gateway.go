@@ -88,6 +88,7 @@ func New(config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.ClusterVersion = cmp.Or(config.ClusterVersion, &version.Gate{})
 	config.Turn = cmp.Or(config.Turn, &socket.Turn{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	g := &Gateway{config: config, hub: socket.NewHub(config.Limits, config.Gate, config.Turn)}
@@ -98,7 +99,7 @@ func New(config Config) (*Gateway, error) {
 		Service: config.Service, Verifier: config.Verifier, Gate: config.Gate, Hub: g.hub, CheckHealth: g.checkHealth,
 		CountError: countError, Logger: config.Logger, Registerer: config.Registerer, Limits: config.YjsLimits,
 		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections),
-		Queue:          config.YjsQueue, ClusterVersion: cmp.Or(config.ClusterVersion, &version.Gate{}),
+		Queue:          config.YjsQueue, ClusterVersion: config.ClusterVersion,
 	})
 	g.yjs.StartReleaser()
 	g.documents = httpapi.New(httpapi.Config{
@@ -107,7 +108,8 @@ func New(config Config) (*Gateway, error) {
 	g.native = native.New(native.Config{
 		Service: g.yjs.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
 		Gate: config.Gate, Sites: config.Sites, CheckHealth: g.checkHealth, CountError: countError,
-		Yjs: g.yjs, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled,
+		Yjs: g.yjs, YjsMerger: g.yjs, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled,
+		ClusterVersion: config.ClusterVersion,
 	})
 	if config.HealthChanges != nil {
 		go g.watchIsolation()

@@ -13,3 +13,6 @@ Serving the unchecked page at the timeout was rejected, because it may hold dele
 **Still open.** Those reads took up to 7.4 s, which breaks I10. At 6312968 they took under 1 s if no edit had a deletion.
 
 **Tests.** `TestRetriedReadOutlastsTheErasureOfAChangingDocument`. `TestRetriedReadOfAChangingYjsDocumentIsAnsweredWithinTheRequestTimeout` is expected to fail.
+
+**Outcome.** In 0.4.0 a read [gets the merged document, and waits for no snapshot](../decisions/provider-sync.md). After a timeout the node keeps the merge, so the retry adds only the new edits.
+Every read has its deadline again, and the expected failure is an ordinary test.

@@ -63,3 +63,11 @@ Further model testers found these faults in the first version of the fix:
 | Refused reads | `TestReadSucceedsAfterAnErasureThatOutlastsTheMailboxLimit`, `TestReadSucceedsIfItsOwnerLearnsOfAnEditorDuringTheErasure` |
 | Bounds of the cost | `TestResumedEditorGetsOnlyTheEditsThatItMissed`, `TestEditorOpensADocumentWithoutDeletionsWithoutAnotherRequest` |
 | Expected to fail | `TestResumedEditorGetsNoMapValueThatLostToAnEarlierEdit`. These depend on timing: `TestEditorGetsNoDeletedTextBeforeTheOwnerNoticesACrash`, `TestResumedEditorOnASlowLinkGetsItsAckSoonAfterAnErasure` |
+
+## Outcome
+
+0.4.0 [syncs providers by state vector, and answers other readers from the merged document](../decisions/provider-sync.md). That closes the losing map value for every reader,
+and the crash and the slow link for providers. The tests of those three are ordinary tests.
+
+The crash remains for reads and plain sessions, which must return a live writer's edits unchanged and cannot tell a silent writer from a crashed one.
+`TestPlainSessionGetsNoDeletedTextBeforeTheOwnerNoticesACrash` is expected to fail. A plain session that has missed deleted content still downloads the whole document, as after any compaction.

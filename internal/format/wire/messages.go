@@ -54,7 +54,9 @@ func (p *Page) ListEntries() iter.Seq[*Edit] {
 
 // CopyHeader returns a page of the same document state that holds only edits.
 func (p *Page) CopyHeader(edits []*Edit) *Page {
-	return &Page{Seq: p.Seq, Epoch: p.Epoch, Owner: p.Owner, HistoryId: p.HistoryId, Generation: p.Generation, Flags: p.Flags, Edits: edits}
+	return &Page{
+		Seq: p.Seq, Epoch: p.Epoch, Owner: p.Owner, HistoryId: p.HistoryId, InvalidSeq: p.InvalidSeq, Generation: p.Generation, Flags: p.Flags, Edits: edits,
+	}
 }
 
 // CopyWithPairs returns a shallow copy of the chunk that has pairs.

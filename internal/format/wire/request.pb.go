@@ -3129,6 +3129,8 @@ type Page struct {
 	Snapshot  *Snapshot `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Edits     []*Edit   `protobuf:"bytes,5,rep,name=edits,proto3" json:"edits,omitempty"`
 	HistoryId uint64    `protobuf:"varint,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// See the client's Page. Only a gateway sets it.
+	InvalidSeq *uint64 `protobuf:"varint,7,opt,name=invalid_seq,json=invalidSeq,proto3,oneof" json:"invalid_seq,omitempty"`
 	// Orders the histories for the fan-out tree. Clients do not know this field.
 	Generation uint64 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	// DocumentFlag bits. Clients know neither this field nor the next.
@@ -3212,6 +3214,13 @@ func (x *Page) GetEdits() []*Edit {
 func (x *Page) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Page) GetInvalidSeq() uint64 {
+	if x != nil && x.InvalidSeq != nil {
+		return *x.InvalidSeq
 	}
 	return 0
 }
@@ -3933,7 +3942,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"client_seq\x18\x03 \x01(\x04R\tclientSeq\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\asubject\x18\x05 \x01(\tR\asubject\"\xf4\x02\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\"\xaa\x03\n" +
 	"\x04Page\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -3941,14 +3950,17 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\v2\x18.bivane.wire.v1.SnapshotR\bsnapshot\x12*\n" +
 	"\x05edits\x18\x05 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x06 \x01(\x04R\thistoryId\x12\x1e\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryId\x12$\n" +
+	"\vinvalid_seq\x18\a \x01(\x04H\x00R\n" +
+	"invalidSeq\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05flags\x18\r \x01(\rR\x05flags\x12%\n" +
 	"\x0esnapshot_index\x18\x0e \x01(\x04R\rsnapshotIndex\x12\"\n" +
 	"\rhas_no_editor\x18\f \x01(\bR\vhasNoEditor\x12,\n" +
-	"\x12seq_before_editors\x18\v \x01(\x04R\x10seqBeforeEditors\"\xcd\x01\n" +
+	"\x12seq_before_editors\x18\v \x01(\x04R\x10seqBeforeEditorsB\x0e\n" +
+	"\f_invalid_seq\"\xcd\x01\n" +
 	"\bLocation\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x12\n" +
 	"\x04path\x18\x02 \x03(\tR\x04path\x12\x16\n" +
@@ -4176,6 +4188,7 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[7].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[25].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[26].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[32].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

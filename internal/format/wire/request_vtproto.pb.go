@@ -960,6 +960,10 @@ func (m *Page) CloneVT() *Page {
 		}
 		r.Edits = tmpContainer
 	}
+	if rhs := m.InvalidSeq; rhs != nil {
+		tmpVal := *rhs
+		r.InvalidSeq = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3844,6 +3848,11 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
+	if m.InvalidSeq != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InvalidSeq))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
 		i--
@@ -5360,6 +5369,9 @@ func (m *Page) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
+	}
+	if m.InvalidSeq != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.InvalidSeq))
 	}
 	if m.SeqBeforeEditors != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeqBeforeEditors))
@@ -12063,6 +12075,26 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvalidSeq", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InvalidSeq = &v
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SeqBeforeEditors", wireType)

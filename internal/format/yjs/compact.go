@@ -194,6 +194,17 @@ func (d *Document) HasContentDiscardedBy(update *Update) bool {
 	return false
 }
 
+// DeletesContentOf reports whether update has the content of an element that the document has deleted. That includes
+// the deletions that Yjs derives, once the whole document has been encoded.
+func (d *Document) DeletesContentOf(update *Update) bool {
+	return slices.ContainsFunc(update.insertions, func(insertion clientBlocks) bool {
+		deleted := d.getClient(insertion.client).deleted
+		return slices.ContainsFunc(insertion.blocks, func(next block) bool {
+			return !next.getKind().isTombstone() && deleted.overlapsRange(next.clockRange)
+		})
+	})
+}
+
 // MergeValidUpdates returns one update with the effect of all, which ParseUpdate has accepted. It
 // keeps deleted content.
 func MergeValidUpdates(updates [][]byte) []byte {

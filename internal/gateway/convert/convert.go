@@ -14,7 +14,8 @@ func Page(page *wire.Page) *protocol.Page {
 		return nil
 	}
 	converted := &protocol.Page{
-		Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner, HistoryId: page.HistoryId, Edits: make([]*protocol.Edit, len(page.Edits)),
+		Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner, HistoryId: page.HistoryId, InvalidSeq: page.InvalidSeq,
+		Edits: make([]*protocol.Edit, len(page.Edits)),
 	}
 	if page.Snapshot != nil {
 		converted.Snapshot = &protocol.Snapshot{Seq: page.Snapshot.Seq, Data: page.Snapshot.Data}

@@ -1,7 +1,6 @@
 package endtoend
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func TestReadersGetNoDeletedTextAfterTheWritersNodeCrashes(t *testing.T) {
@@ -71,14 +70,33 @@ func TestEditorGetsNoDeletedTextBeforeTheOwnerNoticesACrash(t *testing.T) {
 
 	// Like a host that loses power, a paused process closes no connection.
 	require.NoError(t, writerNode.Pause())
-	pages := make(chan *client.Page, 3)
-	openSession(t, reader, "notes", client.SessionOptions{OnPage: func(page *client.Page) { pages <- page }})
-	var symptom error
-	if page := <-pages; strings.Contains(page.String(), "secret") {
-		symptom = errors.New("the editor's first page has the deleted text")
-	}
+	page := readProviderPage(t, nodes[0].ClientURL, "notes").String()
 	require.NoError(t, writerNode.Kill())
-	knownbug.AllowFailure(t, symptom)
+	require.Contains(t, page, "public")
+	require.NotContains(t, page, "secret")
+}
+
+// readProviderPage opens a document as YjsProvider does, and returns the first page.
+func readProviderPage(t *testing.T, clientURL, documentID string) *protocol.Page {
+	socket, _, err := websocket.Dial(newContext(t), clientURL+"/v1/ws", nil)
+	require.NoError(t, err)
+	defer func() { _ = socket.CloseNow() }()
+	open := &protocol.Open{DocumentId: documentID, ClientId: "provider", Editor: true, Yjs: new(true), YjsStateVector: yjs.StateVector{}.Encode()}
+	request := protocol.AppendToFrame(nil, &protocol.ClientMessage{Id: 1, Body: &protocol.ClientMessage_Open{Open: open}})
+	require.NoError(t, socket.Write(newContext(t), websocket.MessageBinary, request))
+	for {
+		_, data, err := socket.Read(newContext(t))
+		require.NoError(t, err)
+		var frame protocol.ServerFrame
+		require.NoError(t, frame.UnmarshalVT(data))
+		for _, message := range frame.Messages {
+			if hello := message.GetHello(); hello != nil {
+				require.True(t, hello.GetHasYjsSync())
+			} else if page := message.GetPage(); page != nil {
+				return page
+			}
+		}
+	}
 }
 
 func TestNewEditorAfterAMoveCompactsNothingBesideAConnectedWriter(t *testing.T) {

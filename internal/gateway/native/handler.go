@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/discovery"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
@@ -54,6 +55,9 @@ type Config struct {
 	// CountError counts an error that is sent to a client, and ignores nil.
 	CountError func(*protocol.Error)
 	Yjs        httpapi.Yjs
+	YjsMerger  YjsMerger
+	// ClusterVersion decides whether clients are offered the sync by state vector.
+	ClusterVersion *version.Gate
 	// OpenYjsSession replaces Service.Open for a Yjs client.
 	OpenYjsSession func(service.OpenOptions, service.Listener) service.Session
 }
@@ -119,6 +123,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	hello := &protocol.Hello{Site: h.config.Site, Node: h.config.Node, Limits: limits}
+	if h.config.ClusterVersion.IsFinalized() {
+		hello.HasYjsSync = new(true)
+	}
 	if failure := h.config.Sites.FillHello(hello, r); failure != nil {
 		c.goAway(failure)
 		return

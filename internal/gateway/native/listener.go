@@ -21,7 +21,12 @@ const (
 var _ service.PresenceRefusalListener = (*session)(nil)
 
 func (s *session) HandleOpened(head *wire.Page, route service.RouteStatistics) {
-	s.finishOpen()
+	if pending := s.catchUp; s.connection.config.YjsMerger.NeedsMerge(&pending.options, pending.vector, head) {
+		pending.head = head
+	} else {
+		s.catchUp = nil
+		s.finishOpen()
+	}
 	s.openedSeq = head.Seq
 	opened := &protocol.Opened{
 		Seq: head.Seq, Epoch: head.Epoch, Owner: head.Owner, HistoryId: head.HistoryId, Subject: s.subject,
@@ -31,8 +36,16 @@ func (s *session) HandleOpened(head *wire.Page, route service.RouteStatistics) {
 }
 
 func (s *session) HandlePage(page *wire.Page) bool {
+	if page = s.merge.omitMergedEdits(page); page == nil {
+		return true
+	}
 	if s.isYjs {
 		page = s.echo.omitEchoData(page, s.clientID)
+	}
+	if pending := s.catchUp; pending != nil {
+		s.catchUp = nil
+		go s.deliverMergedPage(pending, page)
+		return false
 	}
 	if s.echo.holdPage(page, s.clientID) {
 		return false
@@ -80,14 +93,21 @@ func (s *session) HandlePresenceRefusal(failure *protocol.Error) {
 }
 
 func (s *session) HandleError(cause *wire.Error) {
-	c, failure := s.connection, problem.FromWire(cause)
-	// An open that finds no capacity waits in its client, where it costs the node nothing. One with
-	// edits stays, because closing it would discard their acks.
-	if !failure.Retryable || failure.Code == protocol.CodeOverloaded && s.isOpening.Load() && s.echo.submittedClientSeq.Load() == 0 {
-		go c.withSession(s.id, func(*session) { s.endSession(failure) })
-		return
+	if failure := problem.FromWire(cause); s.endsSession(failure) {
+		go s.connection.withSession(s.id, func(*session) { s.endSession(failure) })
+	} else {
+		s.sendStalled(failure)
 	}
-	c.sendAnswer(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Stalled{Stalled: failure}}, failure)
+}
+
+// endsSession reports whether failure closes the session. An open that finds no capacity waits in its client, where it
+// costs the node nothing. One with edits stays, because closing it would discard their acks.
+func (s *session) endsSession(failure *protocol.Error) bool {
+	return !failure.Retryable || failure.Code == protocol.CodeOverloaded && s.isOpening.Load() && s.echo.submittedClientSeq.Load() == 0
+}
+
+func (s *session) sendStalled(failure *protocol.Error) {
+	s.connection.sendAnswer(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Stalled{Stalled: failure}}, failure)
 }
 
 // resumeSessions resumes paused sessions until none is left or the socket is congested again.

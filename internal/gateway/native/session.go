@@ -31,9 +31,12 @@ type session struct {
 	// lastPlacement is the one that the client last received. The event loop owns it.
 	lastPlacement *protocol.Placement
 	echo          echoHold
+	// catchUp is nil once the first page is known to need no merge, or that has started. The event loop owns it.
+	catchUp *catchUp
+	merge   mergeProgress
 	// openedSeq is the seq of Opened. The event loop owns it.
 	openedSeq uint64
-	// isOpening is set from the admission of the Open until its answer. Any goroutine may clear it.
+	// isOpening is set from the admission of the Open until its answer, and its merged page if it gets one. Any goroutine may clear it.
 	isOpening atomic.Bool
 	// refusal, unless it is nil, answered the last Append, whose edits ended before refusedEnd.
 	refusal    *protocol.Error
@@ -47,7 +50,8 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	if open.Editor {
 		s.permission = auth.Write
 	}
-	failure := cmp.Or(protocol.ValidateDocumentID(open.DocumentId), protocol.ValidateClientID(open.ClientId), checkFields(open))
+	vector, failure := parseStateVector(open)
+	failure = cmp.Or(protocol.ValidateDocumentID(open.DocumentId), protocol.ValidateClientID(open.ClientId), checkFields(open), failure)
 	if len(c.sessions) >= maxSessions {
 		failure = protocol.NewError(protocol.CodeTooManySessions, "the connection has reached its limit of %d sessions", maxSessions)
 	}
@@ -84,6 +88,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	if open.SuspectedSite != "" && protocol.ValidateSiteName(open.SuspectedSite) == nil {
 		options.SuspectedSite = open.SuspectedSite
 	}
+	s.catchUp = &catchUp{options: options, vector: vector}
 	c.sessions[id] = s
 	c.socket.SetSessionCount(len(c.sessions))
 	if s.isYjs {
@@ -154,6 +159,9 @@ func (s *session) endSession(failure *protocol.Error) {
 	c.socket.SetSessionCount(len(c.sessions))
 	s.stopWatch()
 	s.handle.Close()
+	if s.merge.cancel != nil {
+		s.merge.cancel()
+	}
 	s.finishOpen()
 	if failure != nil {
 		s.sendClosed(failure)

@@ -102,11 +102,12 @@ func (c *connection) startUpdate(announced *announcedUpload, update []byte) erro
 	go func() {
 		defer c.socket.Release(len(update))
 		defer c.busy.awaitedCount.Add(-1)
+		var seq uint64
 		if failure == nil {
 			defer c.config.Gate.ReleaseEdit(len(update))
-			_, failure = c.config.Yjs.StoreUpdate(context.Background(), announced.target, update)
+			seq, failure = c.config.Yjs.StoreUpdate(context.Background(), announced.target, update)
 		}
-		c.sendResponse(announced.id, &protocol.Response{Error: failure})
+		c.sendResponse(announced.id, &protocol.Response{Error: failure, Seq: &seq})
 	}()
 	return nil
 }

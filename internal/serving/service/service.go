@@ -65,14 +65,6 @@ type OpenOptions struct {
 	HasEdits bool
 	// Elapsed is the time since the gateway received the open. It counts toward RequestTimeout.
 	Elapsed time.Duration
-	// AcceptFirstPage, unless it is nil, runs on the event loop before HandleOpened. If it returns false, the session
-	// discards head and repeats its read and this call after Session.Resume. Appends continue meanwhile.
-	AcceptFirstPage func(head *wire.Page) bool
-}
-
-// CheckFirstPage reports whether the session may open with head.
-func (o *OpenOptions) CheckFirstPage(head *wire.Page) bool {
-	return o.AcceptFirstPage == nil || o.AcceptFirstPage(head)
 }
 
 // Session is one client's open document.

@@ -151,11 +151,6 @@ func (s *session) stopReadTimer() {
 }
 
 func (s *session) handleRead(response *wire.Response) {
-	// The read timer continues during the pause, because the listener still waits.
-	if s.phase == phaseOpening && checkHistory(s.options.HistoryID, response) == nil && !s.options.CheckFirstPage(response.Page) {
-		s.isReading, s.isPaused = false, true
-		return
-	}
 	s.stopReadTimer()
 	if s.phase == phaseClosed {
 		return

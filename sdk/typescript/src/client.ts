@@ -247,18 +247,19 @@ export class Client extends Emitter<ClientEvents> {
     return { snapshotBytes };
   }
 
-  /** @internal Stores the new part of a Yjs update of any size, atomically. */
+  /** @internal Stores the new part of a Yjs update of any size, atomically. Returns Response.seq. */
   async uploadYjsUpdate(
     documentId: string,
     update: Uint8Array,
     options: UploadOptions,
-  ): Promise<void> {
+  ): Promise<number | undefined> {
     const { historyId = 0, keepDeleted, clientId = "", isDryRun } = options;
     const storeYjsUpdate = { historyId, keepDeleted, clientId, isDryRun };
     validation.validateBytes(update, validation.MAX_UPLOAD_BYTES, "document_too_large");
-    await this.runRequest(documentId, options, (connection, token, signal) =>
+    const { seq } = await this.runRequest(documentId, options, (connection, token, signal) =>
       sendRequest(connection, { documentId, token, storeYjsUpdate }, signal, update),
     );
+    return seq;
   }
 
   /** Returns the user's unsaved edits that closed sessions have left, of `documentId` or of all documents. */

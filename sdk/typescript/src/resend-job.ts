@@ -29,7 +29,7 @@ export interface ResendContext {
     options: SessionOptions,
     overrides: { yjs?: YjsSettings; knownSeq?: number; refusesAlias?: boolean },
   ): ResendSession;
-  uploadYjsUpdate(documentId: string, update: Uint8Array, options: UploadOptions): Promise<void>;
+  uploadYjsUpdate(documentId: string, update: Uint8Array, options: UploadOptions): Promise<unknown>;
 }
 
 /** A queue of the client's user. */

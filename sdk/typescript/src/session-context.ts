@@ -35,6 +35,8 @@ export interface EditSource {
   mergeEdits?(edits: PendingEdit[]): PendingEdit[];
   /** The store has given its edits to adoptEdits, or has failed. It may be called repeatedly. */
   handleStoreRead?(): void;
+  /** Returns Open.yjsStateVector. */
+  encodeStateVector?(): Uint8Array;
   /** The session has dropped its pending edits. After "history_lost", pages start from seq 0. */
   handleRestart(reason: BivaneError): void;
 }

@@ -10,7 +10,7 @@ import { disputeExpiry } from "./token.ts";
 /** The session that a SessionStream carries. */
 export interface SessionStreamListener {
   fetchToken(): Promise<string>;
-  buildOpen(): Omit<protocol.Open, "token" | "routeToken" | "suspectedSite">;
+  buildOpen(hello: protocol.Hello): Omit<protocol.Open, "token" | "routeToken" | "suspectedSite">;
   getExpectation(): Expectation;
   hasPendingEdits(): boolean;
   /** An Open was sent. */
@@ -117,7 +117,7 @@ export class SessionStream {
       ended.reject(error);
     };
     const open = {
-      ...this.listener.buildOpen(),
+      ...this.listener.buildOpen(connection.hello),
       token,
       routeToken: this.routeToken,
       suspectedSite: this.connector.getSuspectedSite(),

@@ -194,7 +194,7 @@ export class Session extends StateEmitter<SessionEvents> {
   private createStream(): SessionStream {
     const stream: SessionStream = new SessionStream(this.context.connector, {
       fetchToken: () => this.context.fetchToken(this.documentId),
-      buildOpen: () => ({
+      buildOpen: ({ hasYjsSync }) => ({
         documentId: this.documentId,
         clientId: this.clientId,
         editor: !this.readOnly,
@@ -204,6 +204,7 @@ export class Session extends StateEmitter<SessionEvents> {
         historyId: this.historyId,
         yjs: !!this.context.yjs,
         keepDeleted: !this.readOnly && !!this.context.yjs?.keepDeleted,
+        yjsStateVector: hasYjsSync ? this.context.source?.encodeStateVector?.() : undefined,
       }),
       getExpectation: () => this.getExpectation(),
       hasPendingEdits: () => this.outbox.pendingCount > 0,

@@ -53,6 +53,17 @@ func (c *compactor) removeWriter(documentID string) {
 		return
 	}
 	delete(c.writerCounts, documentID)
+	c.scheduleErasureLocked(documentID)
+}
+
+// scheduleErasure compacts the document soon if it has deleted content. It does not block.
+func (c *compactor) scheduleErasure(documentID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.scheduleErasureLocked(documentID)
+}
+
+func (c *compactor) scheduleErasureLocked(documentID string) {
 	switch _, hasWorker := c.isDue[documentID]; {
 	case hasWorker:
 		c.isDue[documentID] = true

@@ -2,6 +2,7 @@ package room_test
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -81,12 +82,10 @@ func TestCompactionFailsIfNoConcurrentSnapshotCoversItsEdits(t *testing.T) {
 	startFixtureWithConcurrentSnapshots(t, 1).sendRequest(http.MethodPost, "/yjs/notes", nil, http.StatusServiceUnavailable)
 }
 
-func TestReadAcceptsAConcurrentSnapshotOnlyIfItCoversTheReadVersion(t *testing.T) {
-	for snapshotSeq, expectedStatus := range map[uint64]int{1: http.StatusServiceUnavailable, 2: http.StatusOK} {
-		t.Run(http.StatusText(expectedStatus), func(t *testing.T) {
-			f := startFixtureWithConcurrentSnapshots(t, snapshotSeq)
-			f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, expectedStatus)
-			require.Equal(t, expectedStatus != http.StatusOK, strings.Contains(f.readStoredText(), "secret"))
+func TestReadGetsNoDeletedTextBesideConcurrentSnapshots(t *testing.T) {
+	for _, snapshotSeq := range []uint64{1, 2} {
+		t.Run(strconv.FormatUint(snapshotSeq, 10), func(t *testing.T) {
+			require.NotContains(t, startFixtureWithConcurrentSnapshots(t, snapshotSeq).readServedText(), "secret")
 		})
 	}
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
@@ -189,7 +191,15 @@ func TestSnapshotBeyondTheEndIsRefusedAlthoughAnEditArrivesMeanwhile(t *testing.
 	require.Equal(t, encodeInsertion(1, 0, "ab"), f.mergeStored())
 }
 
-func TestReadIsRefusedWhileAnErasureDoesNotEnd(t *testing.T) {
+// readServedText returns the data of the first page that a read gets.
+func (f *fixture) readServedText() string {
+	var page protocol.Page
+	body := f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusOK)
+	require.NoError(f.t, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal([]byte(body), &page))
+	return page.String()
+}
+
+func TestReadDoesNotWaitForItsErasure(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
 	f.postEdits(secretEdits...)
 	f.service.AddFlags(documentID, wire.FlagYjs)
@@ -201,9 +211,11 @@ func TestReadIsRefusedWhileAnErasureDoesNotEnd(t *testing.T) {
 			done(execute())
 		}
 	})
-	require.Contains(t, f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusServiceUnavailable), "still being discarded")
+	served := f.readServedText()
+	require.NotContains(t, served, "secret")
 	f.service.Run(<-writeSnapshot)
-	require.Contains(t, f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusOK), `"edits":[]`)
+	require.NotContains(t, f.readStoredText(), "secret")
+	require.Equal(t, served, f.readServedText())
 }
 
 func TestSnapshotIsWrittenOnlyToTheHistoryThatWasChecked(t *testing.T) {

@@ -99,6 +99,7 @@ type Handler struct {
 	// writerCount counts the connections that may still add an entry to the queue.
 	writerCount atomic.Int64
 	compactor   *compactor
+	merger      *merger
 	eraser      *eraser
 	refusals    *refusals
 	// markings is indexed by document ID.
@@ -139,7 +140,7 @@ func New(config Config) *Handler {
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.compactor, h.eraser = newCompactor(h), newEraser(h)
+	h.compactor, h.merger, h.eraser = newCompactor(h), newMerger(h), newEraser(h)
 	h.metrics = registerMetrics(h)
 	return h
 }

@@ -103,6 +103,12 @@ type historyRead struct {
 	// historyID is 0 or the history that the document must have.
 	historyID uint64
 	first     *wire.Read
+	// firstPage, unless it is nil, is the answer to first.
+	firstPage *wire.Page
+	// base, unless it is nil, is extended instead of an empty history. first must continue it.
+	base *storedHistory
+	// worker paces the decoding. The default has the class Background.
+	worker *capacity.Worker
 	// keepsDeleted makes the history keep deleted content, although the document may not yet.
 	keepsDeleted bool
 	// memory grows by the size of the history. The caller releases it.
@@ -116,20 +122,24 @@ type historyRead struct {
 // readPage returns the next page of loaded once the historyQueue permits decoding it.
 func (h *Handler) readPage(ctx context.Context, options historyRead, loaded *storedHistory, read *wire.Read) (*wire.Page, *protocol.Error) {
 	for {
-		request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Read{Read: read.CloneVT()}}
-		response, failure := h.submitRequest(ctx, options.documentID, request)
-		if failure != nil {
-			return nil, failure
+		page, isGiven := options.firstPage, read == options.first && options.firstPage != nil
+		if !isGiven {
+			request := &wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Read{Read: read.CloneVT()}}
+			response, failure := h.submitRequest(ctx, options.documentID, request)
+			if failure != nil {
+				return nil, failure
+			}
+			page = response.Page
 		}
-		dataBytes := pagememo.CountDataBytes(response.Page)
+		dataBytes := pagememo.CountDataBytes(page)
 		if loaded.storedBytes+dataBytes > maxDeadlineBytes {
 			disableDeadline(ctx)
 		}
 		if options.memory.requestShare(loaded.document.MemoryBytes() + decodedSizeFactor*dataBytes) {
-			return response.Page, nil
+			return page, nil
 		}
-		if dataBytes <= largeInputBytes {
-			return response.Page, options.memory.waitForShare(ctx)
+		if isGiven || dataBytes <= largeInputBytes {
+			return page, options.memory.waitForShare(ctx)
 		}
 		// Nothing accounts for a page that the cache has evicted, so a large one is read again after the wait.
 		if failure := options.memory.waitForShare(ctx); failure != nil {
@@ -143,9 +153,9 @@ func (h *Handler) loadHistory(ctx context.Context, options historyRead) (*stored
 	if options.visit == nil {
 		options.visit = func(*wire.Edit, *yjs.Update, *yjs.Update) {}
 	}
-	loaded := &storedHistory{historyID: options.historyID}
-	worker := h.config.Gate.NewWorker(admission.Background)
-	loaded.document.Yield, loaded.document.KeepsDeleted = worker.Yield, options.keepsDeleted
+	loaded := cmp.Or(options.base, &storedHistory{historyID: options.historyID})
+	worker := cmp.Or(options.worker, h.config.Gate.NewWorker(admission.Background))
+	loaded.document.Yield, loaded.document.KeepsDeleted = worker.Yield, loaded.document.KeepsDeleted || options.keepsDeleted
 	for read := options.first; ; read = (&wire.Read{After: loaded.seq}) {
 		page, failure := h.readPage(ctx, options, loaded, read)
 		if failure == nil && read == options.first && options.prepare != nil {

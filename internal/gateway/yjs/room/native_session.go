@@ -28,7 +28,7 @@ func (h *Handler) OpenSession(options service.OpenOptions, listener service.List
 	if options.Editor {
 		listener = markingListener{listener, h, options.DocumentID}
 	}
-	s := &nativeSession{Session: h.eraser.Open(options, listener), handler: h, options: options}
+	s := &nativeSession{Session: h.config.Service.Open(options, listener), handler: h, options: options}
 	s.presence = lease{
 		timeout: h.config.Limits.AwarenessTimeout, mutex: &s.mutex,
 		requestRenewal: func() {

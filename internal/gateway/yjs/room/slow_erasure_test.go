@@ -1,8 +1,9 @@
 package room_test
 
 import (
-	"fmt"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,45 +11,34 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// retryReadAfterAnEdit repeats a refused read of a document whose erasure outlasts a request, and which has changed since.
-func retryReadAfterAnEdit(t *testing.T) (body string, duration time.Duration) {
+// Any read that waited for the whole document or for a snapshot would get 503 at its deadline.
+func TestRetriedReadOfAChangingYjsDocumentIsAnsweredWithinTheRequestTimeout(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
 	f.postEdits(secretEdits...)
+	f.postEdits(encodeInsertion(8, 0, strings.Repeat("x", 2<<20)), encodeInsertion(9, 0, "second page"))
 	f.service.AddFlags(documentID, wire.FlagYjs)
-	snapshotCount := 0
+	secondPageAfter := uint64(len(secretEdits) + 1)
+	var wasRead atomic.Bool
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		switch {
-		case request.GetRead() != nil && request.GetElapsed() >= service.RequestTimeout:
-			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the deadline has passed"))
-		case request.GetSnapshot() == nil:
-			done(execute())
+		case request.GetSnapshot() != nil:
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_DOCUMENT_TOO_LARGE, "no snapshot is ever stored"))
+		case request.GetRead().GetAfter() == secondPageAfter:
+			time.AfterFunc(service.RequestTimeout, func() {
+				f.service.Run(func() { done(execute()) })
+				wasRead.Store(true)
+			})
 		default:
-			// The first erasure does not end, so the retry cannot find its result.
-			if snapshotCount++; snapshotCount > 1 {
-				time.AfterFunc(service.RequestTimeout, func() { f.service.Run(func() { done(execute()) }) })
-			}
+			done(execute())
 		}
 	})
-	require.Contains(t, f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusServiceUnavailable), "still being discarded")
-	f.postEdits(encodeInsertion(9, 0, "x"))
-	startedAt := time.Now()
-	body = f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusOK)
-	return body, time.Since(startedAt)
-}
-
-func TestRetriedReadOutlastsTheErasureOfAChangingDocument(t *testing.T) {
-	body, _ := retryReadAfterAnEdit(t)
-	require.Contains(t, body, `"edits":[]`)
-}
-
-func TestRetriedReadOfAChangingYjsDocumentIsAnsweredWithinTheRequestTimeout(t *testing.T) {
-	var symptom error
-	if _, duration := retryReadAfterAnEdit(t); duration > service.RequestTimeout {
-		symptom = fmt.Errorf("the read took %v", duration)
+	require.Contains(t, f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusServiceUnavailable), "still being checked")
+	require.Eventually(t, wasRead.Load, time.Minute, time.Millisecond)
+	for clock := range 2 {
+		f.postEdits(encodeInsertion(10, clock, "x"))
+		require.Contains(t, f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusOK), `"edits":[]`)
 	}
-	knownbug.ExpectFailure(t, symptom)
 }

@@ -18,10 +18,8 @@ type session struct {
 	deliveredSeq uint64
 	historyID    atomic.Uint64
 	paused       bool
-	// isOpenDeferred is set from the refusal of the first page until Resume.
-	isOpenDeferred bool
-	presence       []byte
-	clientName     string
+	presence     []byte
+	clientName   string
 	// requiredHistoryID is 0 until RequireHistory.
 	requiredHistoryID atomic.Uint64
 }
@@ -73,10 +71,6 @@ func (s *session) startSubscription() {
 		s.deliveredSeq = document.seq
 	}
 	head := document.readPage(s.deliveredSeq, nil)
-	if s.isOpenDeferred = !s.options.CheckFirstPage(head); s.isOpenDeferred {
-		s.document, document.sessions = nil, document.sessions[:len(document.sessions)-1]
-		return
-	}
 	s.listener.HandleOpened(head, service.RouteStatistics{})
 	s.listener.HandleRouteToken([]byte(document.owner))
 	s.catchUp()
@@ -147,10 +141,6 @@ func (s *Service) ListClientNames(documentID string) (names []string) {
 
 func (s *session) Resume() {
 	s.service.postTask(func() {
-		if s.isOpenDeferred {
-			s.startSubscription()
-			return
-		}
 		s.paused = false
 		s.catchUp()
 	})
@@ -158,7 +148,6 @@ func (s *session) Resume() {
 
 func (s *session) Close() {
 	s.service.postTask(func() {
-		s.isOpenDeferred = false
 		if s.document == nil {
 			return
 		}

@@ -46,6 +46,10 @@ export class ChangeTracker {
     return this.queue.size === 0 && this.unqueued.isEmpty;
   }
 
+  listUpdates(): QueuedUpdate[] {
+    return [...this.queue.values()];
+  }
+
   /** Returns the queued update with `index`, which counts from 0, unless it is saved. */
   getUpdate(index: number): QueuedUpdate | undefined {
     return this.queue.get(index);

@@ -24,6 +24,8 @@ export class ConflictDetector {
   constructor(
     private readonly doc: Y.Doc,
     documentId: string,
+    /** Returns the Y.Doc's unsaved updates, which have its values as they were encoded. */
+    private readonly listOwnUpdates: () => Update[] = () => [],
   ) {
     const byDocumentId = knownValuesByDoc.get(doc) ?? new Map<string, IdSet>();
     knownValuesByDoc.set(doc, byDocumentId);
@@ -54,25 +56,45 @@ export class ConflictDetector {
       common.addRange(client, start, Math.min(end, Y.getState(doc.store, client)));
     }
     if (common.isEmpty) return undefined;
-    for (const remote of Y.decodeUpdate(data).structs) {
-      if (!(remote instanceof Y.Item)) continue;
+    let ownItems: Y.Item[] | undefined;
+    const getOwnItems = () => (ownItems ??= this.listOwnUpdates().flatMap(decodeItems));
+    for (const remote of decodeItems({ data })) {
       const { client, clock } = remote.id;
       const ids = new IdSet();
       ids.addRange(client, clock, clock + remote.length);
       for (const [local, start, end] of iterateStructs(doc, ids.intersect(common))) {
         if (!(local instanceof Y.Item)) continue;
         const isKnown = local.deleted || this.knownValues.hasRange(client, start, end);
-        if (
-          haveSamePosition(local, remote, start) &&
-          ((isKnown && hasMutableContent(local)) || haveSameContent(local, remote, start, end))
-        )
-          continue;
+        const isSame =
+          (isKnown && hasMutableContent(local)) ||
+          haveSameContent(local, remote, start, end) ||
+          (hasMutableContent(local) && hasContentOf(getOwnItems(), remote, start, end));
+        if (isSame && haveSamePosition(local, remote, start)) continue;
         const message = `two Y.Docs have written different content with clientID ${client} at clock ${start}`;
         return new BivaneError("yjs_id_conflict", message);
       }
     }
     return undefined;
   }
+}
+
+function decodeItems({ data }: Pick<Update, "data">): Y.Item[] {
+  return Y.decodeUpdate(data).structs.filter((struct) => struct instanceof Y.Item);
+}
+
+/** Reports whether `items` together have the content of `remote` from `start` to `end`. */
+function hasContentOf(items: Y.Item[], remote: Y.Item, start: number, end: number): boolean {
+  const { client } = remote.id;
+  const matching = new IdSet();
+  for (const item of items) {
+    const [first, last] = [
+      Math.max(start, item.id.clock),
+      Math.min(end, item.id.clock + item.length),
+    ];
+    if (item.id.client === client && first < last && haveSameContent(item, remote, first, last))
+      matching.addRange(client, first, last);
+  }
+  return matching.hasRange(client, start, end);
 }
 
 function hasMutableContent({ content }: Y.Item): boolean {

@@ -13,6 +13,7 @@ import { CompactionTrigger } from "./compaction.ts";
 import { ConflictDetector } from "./conflicts.ts";
 import { Changes, IdSet } from "./id-set.ts";
 import { getHoldingItem, hasOpenTransaction } from "./internals.ts";
+import { ReceivedIds } from "./received-ids.ts";
 import { prepareUndo } from "./redone-links.ts";
 import { RestoredUpdates } from "./restored-updates.ts";
 import { guardSurrogates } from "./surrogate-guard.ts";
@@ -49,8 +50,7 @@ export class DocumentSync {
   private readonly restored: RestoredUpdates;
   /** The updates of pages, until the session is synced. An editor would act on an earlier state. */
   private receivedUpdates: Update[] = [];
-  /** The received updates that this session has sent. */
-  private readonly ownUpdates = new WeakSet<Update>();
+  private receivedIds = new ReceivedIds();
   private readonly yjsOptions: { keepDeleted: boolean };
   private hasSynced = false;
   /** The Y.Doc or the session may now have what restored updates wait for. */
@@ -73,11 +73,12 @@ export class DocumentSync {
         this.adoptEdits(restored, metadata),
       mergeEdits: (edits: PendingEdit[]) => this.mergeEdits(edits),
       handleStoreRead: this.scheduleRelease,
+      encodeStateVector: () => this.encodeStateVector(),
       handleRestart: (reason: BivaneError) => this.handleRestart(reason),
     };
     const session = (this.session = client.openSession(documentId, { readOnly }, { yjs, source }));
     this.tracker = new ChangeTracker(doc, session.persistence);
-    this.detector = new ConflictDetector(doc, documentId);
+    this.detector = new ConflictDetector(doc, documentId, () => this.tracker.listUpdates());
     this.restored = new RestoredUpdates(doc, this.tracker, this.detector, reportWarning);
     guardSurrogates(doc, reportWarning);
     this.compaction = new CompactionTrigger(
@@ -95,7 +96,10 @@ export class DocumentSync {
         });
       },
       handleEncodingFailure: this.handleEncodingFailure,
-      handleStored: (byteCount) => this.compaction.recordEdit(byteCount),
+      handleStored: ({ data, changes }, seq) => {
+        if (seq) this.receivedIds.recordAcknowledged(changes.insertions, seq);
+        this.compaction.recordEdit(data.length);
+      },
       handleUploadResult: (refusal) => {
         this.processChanges();
         if (refusal) reportWarning(refusal);
@@ -296,26 +300,38 @@ export class DocumentSync {
     this.sender.handleRestart(reason);
     if (reason.code !== "history_lost") return;
     this.receivedUpdates = [];
+    this.receivedIds = new ReceivedIds();
     this.detector.resetHistory();
     this.tracker.resetHistory();
     this.context.reportWarning(reason);
   }
 
-  private handlePage({ snapshot, edits }: Page): void {
-    if (snapshot) this.compaction.snapshotBytes = snapshot.data.length;
-    for (const entry of snapshot ? [snapshot, ...edits] : edits) {
-      const { seq, data } = entry;
+  private encodeStateVector(): Uint8Array {
+    this.receivedIds.recordLastSeq(this.session.lastSeq);
+    return this.receivedIds.encodeStateVector();
+  }
+
+  private handlePage({ snapshot, edits, invalidSeq }: Page): void {
+    const { compaction, receivedIds } = this;
+    // After a reconnect, the snapshot has only what the session lacked.
+    compaction.snapshotBytes = Math.max(compaction.snapshotBytes, snapshot?.data.length ?? 0);
+    if (invalidSeq) this.reportInvalidEdit(invalidSeq);
+    for (const { seq, data } of snapshot ? [snapshot, ...edits] : edits) {
       const update = parseUpdate(data);
       if (update) {
         this.receivedUpdates.push(update);
-        const isOwn = "clientId" in entry && entry.clientId === this.session.clientId;
-        if (isOwn) this.ownUpdates.add(update);
+        receivedIds.recordReceived(update.changes.insertions);
       } else if (data.length > 0) {
-        const message = `skipped seq ${seq}, which is not a Yjs update`;
-        this.context.reportWarning(new BivaneError("invalid_update", message));
+        this.reportInvalidEdit(seq);
       }
     }
+    receivedIds.recordLastSeq(this.session.lastSeq);
     this.releaseUpdates();
+  }
+
+  private reportInvalidEdit(seq: number): void {
+    const message = `skipped seq ${seq}, which is not a Yjs update`;
+    this.context.reportWarning(new BivaneError("invalid_update", message));
   }
 
   private releaseUpdates(): void {
@@ -364,7 +380,6 @@ export class DocumentSync {
     const hadConflict = !!detector.conflict;
     const applyAll = () => {
       for (const update of updates) {
-        if (this.ownUpdates.has(update)) detector.recordKnownValues(update.changes.insertions);
         try {
           // The comparison encodes the Y.Doc's own values.
           detector.recordReceived(update);

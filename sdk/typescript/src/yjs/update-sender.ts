@@ -23,11 +23,12 @@ type Phase = "appending" | "upload-due" | "uploading" | "refused";
 
 /** The provider that an UpdateSender works for. */
 export interface UpdateSenderListener {
-  uploadUpdate(data: Uint8Array, signal: AbortSignal): Promise<void>;
+  /** Returns the seq of handleStored. */
+  uploadUpdate(data: Uint8Array, signal: AbortSignal): Promise<number | undefined>;
   /** Yjs has thrown `cause` when it encoded the queue again, as for a value that was modified since. */
   handleEncodingFailure(cause: unknown): void;
-  /** An update of `byteCount` bytes is stored. */
-  handleStored(byteCount: number): void;
+  /** The edits up to `seq` hold `update`. A node of release 0.3.0 names no seq for an upload. */
+  handleStored(update: Update, seq?: number): void;
   /** An upload has ended, with `refusal` if it failed. */
   handleUploadResult(refusal?: BivaneError): void;
 }
@@ -51,10 +52,10 @@ export class UpdateSender {
     private readonly tracker: ChangeTracker,
     private readonly listener: UpdateSenderListener,
   ) {
-    session.on("ack", ({ clientSeq }) => {
+    session.on("ack", ({ clientSeq, seq }) => {
       const update = this.appendedUpdates.get(clientSeq);
       this.appendedUpdates.delete(clientSeq);
-      if (update) this.recordStored(update);
+      if (update) this.recordStored(update, seq);
     });
   }
 
@@ -145,9 +146,11 @@ export class UpdateSender {
     if (!update) return;
     const { deletionCount } = this;
     try {
-      if (!update.changes.isEmpty) await this.listener.uploadUpdate(update.data, signal);
+      const seq = update.changes.isEmpty
+        ? 0
+        : await this.listener.uploadUpdate(update.data, signal);
       if (signal.aborted) return;
-      this.recordStored(update);
+      this.recordStored(update, seq);
       this.setPhase("appending");
     } catch (error) {
       if (signal.aborted) return;
@@ -167,8 +170,8 @@ export class UpdateSender {
     }, delayMs);
   }
 
-  private recordStored({ data, changes }: Update): void {
-    this.tracker.recordAcknowledged(changes);
-    this.listener.handleStored(data.length);
+  private recordStored(update: Update, seq?: number): void {
+    this.tracker.recordAcknowledged(update.changes);
+    this.listener.handleStored(update, seq);
   }
 }

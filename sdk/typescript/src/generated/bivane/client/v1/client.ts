@@ -127,7 +127,11 @@ export interface Hello {
     | number
     | undefined;
   /** The node has just started, so its sites, RTTs and coordinates may be wrong. A search is worth repeating soon. */
-  hasProvisionalSites?: boolean | undefined;
+  hasProvisionalSites?:
+    | boolean
+    | undefined;
+  /** The node takes Open.yjs_state_vector. */
+  hasYjsSync?: boolean | undefined;
 }
 
 /** Site lists the client URLs of one site. */
@@ -225,6 +229,14 @@ export interface Open {
    */
   hidden?:
     | boolean
+    | undefined;
+  /**
+   * The encoded state vector of what the client has received from the document, which may understate that. It requires yjs.
+   * In place of the edits from after to Opened.seq, the first page may then have a snapshot of only what the vector lacks,
+   * with all deletions. Content that was deleted before the Open is not in it.
+   */
+  yjsStateVector?:
+    | Uint8Array
     | undefined;
   /** An Append follows at once. A busy node then admits the Open with the priority of an edit. */
   hasEdits?:
@@ -353,6 +365,8 @@ export interface Page {
    * another edit. It is from 1 to 2^53 - 1, and only equality has a meaning.
    */
   historyId: number;
+  /** The first edit that the answer to Open.yjs_state_vector omits because it is not a Yjs v1 update. */
+  invalidSeq?: number | undefined;
 }
 
 /**
@@ -542,6 +556,10 @@ export interface Response {
     | undefined;
   /** For CompactYjsDocument. */
   snapshotBytes: number;
+  /** For StoreYjsUpdate: the edits up to this seq hold all of the update. */
+  seq?:
+    | number
+    | undefined;
   /** For Create with generates_id. */
   documentId?: string | undefined;
 }
@@ -1111,6 +1129,7 @@ function createBaseHello(): Hello {
     siteMap: undefined,
     networkId: undefined,
     hasProvisionalSites: undefined,
+    hasYjsSync: undefined,
   };
 }
 
@@ -1136,6 +1155,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.hasProvisionalSites !== undefined) {
       writer.uint32(96).bool(message.hasProvisionalSites);
+    }
+    if (message.hasYjsSync !== undefined) {
+      writer.uint32(104).bool(message.hasYjsSync);
     }
     return writer;
   },
@@ -1207,6 +1229,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.hasProvisionalSites = reader.bool();
+            continue;
+          }
+          case 13: {
+            if (tag !== 104) {
+              break;
+            }
+
+            message.hasYjsSync = reader.bool();
             continue;
           }
         }
@@ -1544,6 +1574,7 @@ function createBaseOpen(): Open {
     yjs: undefined,
     keepDeleted: undefined,
     hidden: undefined,
+    yjsStateVector: undefined,
     hasEdits: undefined,
     provisional: undefined,
   };
@@ -1586,6 +1617,9 @@ export const Open: MessageFns<Open> = {
     }
     if (message.hidden !== undefined) {
       writer.uint32(176).bool(message.hidden);
+    }
+    if (message.yjsStateVector !== undefined) {
+      writer.uint32(186).bytes(message.yjsStateVector);
     }
     if (message.hasEdits !== undefined) {
       writer.uint32(232).bool(message.hasEdits);
@@ -1703,6 +1737,14 @@ export const Open: MessageFns<Open> = {
             }
 
             message.hidden = reader.bool();
+            continue;
+          }
+          case 23: {
+            if (tag !== 186) {
+              break;
+            }
+
+            message.yjsStateVector = reader.bytes();
             continue;
           }
           case 29: {
@@ -2238,7 +2280,7 @@ export const Placement: MessageFns<Placement> = {
 };
 
 function createBasePage(): Page {
-  return { seq: 0, epoch: 0, owner: "", snapshot: undefined, edits: [], historyId: 0 };
+  return { seq: 0, epoch: 0, owner: "", snapshot: undefined, edits: [], historyId: 0, invalidSeq: undefined };
 }
 
 export const Page: MessageFns<Page> = {
@@ -2260,6 +2302,9 @@ export const Page: MessageFns<Page> = {
     }
     if (message.historyId !== 0) {
       writer.uint32(48).uint64(message.historyId);
+    }
+    if (message.invalidSeq !== undefined) {
+      writer.uint32(56).uint64(message.invalidSeq);
     }
     return writer;
   },
@@ -2323,6 +2368,14 @@ export const Page: MessageFns<Page> = {
             }
 
             message.historyId = longToNumber(reader.uint64());
+            continue;
+          }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.invalidSeq = longToNumber(reader.uint64());
             continue;
           }
         }
@@ -3358,6 +3411,7 @@ function createBaseResponse(): Response {
     created: false,
     location: undefined,
     snapshotBytes: 0,
+    seq: undefined,
     documentId: undefined,
   };
 }
@@ -3381,6 +3435,9 @@ export const Response: MessageFns<Response> = {
     }
     if (message.snapshotBytes !== 0) {
       writer.uint32(48).uint64(message.snapshotBytes);
+    }
+    if (message.seq !== undefined) {
+      writer.uint32(56).uint64(message.seq);
     }
     if (message.documentId !== undefined) {
       writer.uint32(122).string(message.documentId);
@@ -3447,6 +3504,14 @@ export const Response: MessageFns<Response> = {
             }
 
             message.snapshotBytes = longToNumber(reader.uint64());
+            continue;
+          }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.seq = longToNumber(reader.uint64());
             continue;
           }
           case 15: {
