@@ -2,6 +2,8 @@ package link
 
 import (
 	"time"
+
+	"github.com/bivane/fabric/internal/host"
 )
 
 // A follower awaits nothing from its owner, so it would start to check it only when a request arrives,
@@ -21,29 +23,37 @@ type activeLink struct {
 	maxSilence time.Duration
 }
 
+// activeLinkMonitor probes the active links that fall silent.
+type activeLinkMonitor struct {
+	manager *Manager
+	links   []activeLink
+	// timer is pending while there are links.
+	timer *host.Timer
+}
+
 // selectActiveLinks finds the watched links that were active since the last sweep.
-func (m *Manager) selectActiveLinks() {
-	m.activeLinks = m.activeLinks[:0]
-	for _, p := range m.peers {
+func (a *activeLinkMonitor) selectActiveLinks() {
+	a.links = a.links[:0]
+	for _, p := range a.manager.peers {
 		c := p.control
 		if c == nil {
 			continue
 		}
-		frameCount := c.receivedNumber - c.sweptNumber
-		c.sweptNumber = c.receivedNumber
-		if frameCount >= minActiveFrameCount && p.watchCount > 0 && m.tracker.GetNetworkDelay() == 0 {
-			m.activeLinks = append(m.activeLinks, activeLink{c, max(minActiveSilence, silentGapCount*sweepInterval/time.Duration(frameCount))})
-			m.activeTimer.RunWithin(activeCheckInterval)
+		frameCount := c.received.number - c.received.sweptNumber
+		c.received.sweptNumber = c.received.number
+		if frameCount >= minActiveFrameCount && p.watchCount > 0 && a.manager.tracker.GetNetworkDelay() == 0 {
+			a.links = append(a.links, activeLink{c, max(minActiveSilence, silentGapCount*sweepInterval/time.Duration(frameCount))})
+			a.timer.RunWithin(activeCheckInterval)
 		}
 	}
 }
 
-func (m *Manager) probeSilentLinks() {
-	for _, active := range m.activeLinks {
-		if c := active.connection; c == c.peer.control && m.env.Clock.Now()-c.receivedAt >= active.maxSilence {
+func (a *activeLinkMonitor) probeSilentLinks() {
+	for _, active := range a.links {
+		if c := active.connection; c == c.peer.control && a.manager.env.Clock.Now()-c.received.at >= active.maxSilence {
 			c.peer.Probe()
-			c.peer.monitor.Detector.CountMissingFrames(c.receivedAt + active.maxSilence/silentGapCount)
+			c.peer.monitor.Detector.CountMissingFrames(c.received.at + active.maxSilence/silentGapCount)
 		}
-		m.activeTimer.RunWithin(activeCheckInterval)
+		a.timer.RunWithin(activeCheckInterval)
 	}
 }

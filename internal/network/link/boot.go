@@ -37,20 +37,6 @@ func decodeBootEntry(entry *wire.ClusterEntry) (bootID uint64, site, address str
 	return binary.BigEndian.Uint64(entry.Value), site, address
 }
 
-// checkSite binds a name to its site, because configurations and routing tables place the node there.
-func (m *Manager) checkSite(node *wire.Node) error {
-	site := node.Site
-	if entry := m.getBootEntry(node.Name); entry != nil {
-		_, site, _ = decodeBootEntry(entry)
-	} else if p := m.peersByName[node.Name]; p != nil {
-		site = p.node.Site
-	}
-	if site != node.Site {
-		return fmt.Errorf("node %q changed its site from %q to %q; give it a new name", node.Name, site, node.Site)
-	}
-	return nil
-}
-
 // HasStarted reports whether the cluster has ever accepted a boot of the named node.
 func (m *Manager) HasStarted(name string) bool { return m.getBootEntry(name) != nil }
 
@@ -120,12 +106,13 @@ func (t *bootTracker) admitBoot(c *connection, frame *wire.Frame) bool {
 	case order == 0:
 	case current != nil && t.mayBeRunningElsewhere(c, hello) && p.dialler.ensureControl() != nil:
 		p.dialler.startQueuedDial()
-		c.duplicateCheck = &duplicateCheck{probed: p.control, probeNumber: p.control.sentNumber + 1, frames: []*wire.Frame{frame}}
+		c.enterPhase(phaseHeld)
+		c.setup.duplicateCheck = &duplicateCheck{probed: p.control, probeNumber: p.control.sent.getNextNumber(), frames: []*wire.Frame{frame}}
 		p.prober.sendProbe()
 		p.monitor.Detector.Probe()
 		return false
 	case order < 0:
-		m.refuseConnection(c, t.buildRefusal(hello, false))
+		c.refuseConnection(t.buildRefusal(hello, false))
 		// The suspicion may be older than the current boot, and the next refusal should not rest on it.
 		p.Probe()
 		return false
@@ -135,7 +122,7 @@ func (t *bootTracker) admitBoot(c *connection, frame *wire.Frame) bool {
 	t.id = hello.BootId
 	if t.reportedID != 0 && t.reportedID != t.id {
 		p.losses.notifyReset()
-		m.deferCallback(func() { m.handler.HandleRestart(p) })
+		m.local.deferCallback(func() { m.handler.HandleRestart(p) })
 		if c.isBulk() {
 			p.dialler.ensureControl()
 		}
@@ -179,7 +166,7 @@ func (t *bootTracker) applyEntry(entry *wire.ClusterEntry) {
 	t.retryHeldConnections()
 	t.peer.dialler.failedDialCount = 0
 	// The entry may come from the hello of a connection that is about to be established.
-	t.peer.manager.deferCallback(t.dialNewBoot)
+	t.peer.manager.local.deferCallback(t.dialNewBoot)
 }
 
 func (t *bootTracker) discardPreviousBoot() {
@@ -194,8 +181,8 @@ func (t *bootTracker) discardPreviousBoot() {
 	for _, c := range slices.Clone(p.connections.all) {
 		if c.isEstablished() {
 			p.losses.hasDiscarded = p.losses.hasDiscarded || c.hasUnacknowledgedMessages()
-			c.heldFrames = nil
-			p.manager.discardConnection(c, errRestarted)
+			c.state.heldFrames = nil
+			c.discardConnection(errRestarted)
 		}
 	}
 	// The first hello then has the reset. In a later one it would fail the new boot's first calls.
@@ -206,7 +193,7 @@ func (t *bootTracker) discardPreviousBoot() {
 func (t *bootTracker) dialNewBoot() {
 	p := t.peer
 	if c := p.control; c != nil && !c.isEstablished() && c.address != p.node.Address {
-		p.manager.closeConnection(c, errRestarted)
+		c.closeConnection(errRestarted)
 	}
 	if p.IsSuspected() {
 		p.dialler.redialTimer.Stop()
@@ -220,8 +207,8 @@ func (t *bootTracker) dialNewBoot() {
 func (t *bootTracker) refuseDuplicates() {
 	for index := len(t.peer.connections.all) - 1; index >= 0; index-- {
 		c := t.peer.connections.all[index]
-		if check := c.duplicateCheck; check != nil && check.probed.acknowledgedNumber >= check.probeNumber && check.frames[0].Hello.BootId != t.id {
-			t.peer.manager.refuseConnection(c, t.buildRefusal(check.frames[0].Hello, true))
+		if check := c.setup.duplicateCheck; check != nil && check.probed.sent.acknowledgedNumber >= check.probeNumber && check.frames[0].Hello.BootId != t.id {
+			c.refuseConnection(t.buildRefusal(check.frames[0].Hello, true))
 		}
 	}
 }
@@ -229,15 +216,16 @@ func (t *bootTracker) refuseDuplicates() {
 // retryHeldConnections evaluates the held connections again, after the probed connection failed.
 func (t *bootTracker) retryHeldConnections() {
 	for _, c := range t.peer.connections.all {
-		check := c.duplicateCheck
+		check := c.setup.duplicateCheck
 		if check == nil {
 			continue
 		}
 		t.env.Clock.AfterFunc(0, func() {
-			if c.duplicateCheck != check {
+			if c.setup.duplicateCheck != check {
 				return
 			}
-			c.duplicateCheck = nil
+			c.enterPhase(phaseOpen)
+			c.setup.duplicateCheck = nil
 			for _, frame := range check.frames {
 				t.peer.manager.HandleFrame(c.id, frame)
 			}

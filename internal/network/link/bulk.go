@@ -23,6 +23,15 @@ const (
 	maxBorrowedBytes = 128 << 10
 )
 
+// bulkState is what a bulk connection knows of the messages that this end sends on it.
+type bulkState struct {
+	// queuedCount messages wait for it in the peer's queues.
+	queuedCount int
+	// pacingRate is the limit of its socket in bytes per second, or 0.
+	pacingRate int
+	streams    map[streamID]*orderedStream
+}
+
 // bulkChannel carries a link's large messages, so that they do not delay the others.
 type bulkChannel struct {
 	peer *Peer
@@ -39,10 +48,10 @@ func (b *bulkChannel) ensureConnection() *connection {
 	}
 	// An older connection is not reused, because it has probably failed together with the last one.
 	b.connection = p.dialler.addConnection(cmp.Or(p.control.address, p.node.Address))
-	p.manager.startDial(b.connection, helloTimeout)
+	b.connection.startDial(helloTimeout)
 	b.connection.kind = kindBulk
 	// The hello must not wait for the transmission of a large first message.
-	p.manager.sendFrame(b.connection, nil)
+	b.connection.sendFrame(nil)
 	return b.connection
 }
 
@@ -74,7 +83,7 @@ func (b *bulkChannel) borrowControl(sizeBytes int) bool {
 	}
 	if IsLarge(sizeBytes) {
 		// Until it is acknowledged, the message counts as backlog.
-		p.manager.schedulePing(p.control)
+		p.control.schedulePing()
 		b.ensureConnection()
 	}
 	return true
@@ -119,6 +128,6 @@ func (b *bulkChannel) sweepConnection() {
 	if !c.hasUnacknowledgedMessages() {
 		b.windowBytes = max(b.windowBytes, min(2*b.windowBytes, initialWindowBytes))
 	} else if c.isEstablished() {
-		b.peer.manager.schedulePing(c)
+		c.schedulePing()
 	}
 }

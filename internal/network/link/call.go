@@ -143,7 +143,7 @@ func (c *Call) finish(reply *wire.Message, err error) {
 func (c *Call) fail(err error) {
 	c.timer.Stop()
 	delete(c.peer.calls.byID, c.id)
-	c.peer.manager.deferCallback(func() { c.finish(nil, err) })
+	c.peer.manager.local.deferCallback(func() { c.finish(nil, err) })
 }
 
 // failCalls fails, in call order, the calls that isAffected selects.

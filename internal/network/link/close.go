@@ -9,25 +9,26 @@ import (
 )
 
 // discardConnection closes c and leaves the consequences for its link to the caller.
-func (m *Manager) discardConnection(c *connection, cause error) {
-	m.env.Network.Close(c.id)
-	m.unregisterConnection(c, cause)
+func (c *connection) discardConnection(cause error) {
+	c.manager.env.Network.Close(c.id)
+	c.unregisterConnection(cause)
 }
 
-func (m *Manager) closeConnection(c *connection, cause error) {
+func (c *connection) closeConnection(cause error) {
 	if !c.isClosed() {
-		m.env.Network.Close(c.id)
-		m.removeConnection(c, cause)
+		c.manager.env.Network.Close(c.id)
+		c.removeConnection(cause)
 	}
 }
 
-func (m *Manager) unregisterConnection(c *connection, cause error) {
-	c.advancePhase(phaseClosed)
-	c.outbox, c.duplicateCheck = nil, nil
-	c.helloTimer.Stop()
-	m.endDial(c, dialUncounted, false)
+func (c *connection) unregisterConnection(cause error) {
+	m := c.manager
+	c.enterPhase(phaseClosed)
+	c.next.messages, c.setup.duplicateCheck = nil, nil
+	c.setup.helloTimer.Stop()
+	m.dials.endDial(c, dialUncounted, false)
 	delete(m.connections, c.id)
-	m.finishSeedDial(c, nil, cause)
+	c.finishSeedDial(nil, cause)
 	p := c.peer
 	if p == nil {
 		return
@@ -43,27 +44,27 @@ func (m *Manager) unregisterConnection(c *connection, cause error) {
 		p.bulk.handleConnectionLoss()
 	}
 	if c.isBulk() {
-		m.env.Admission.Release(admission.Control, c.unacknowledgedBytes)
-		c.unacknowledged, c.unacknowledgedBytes = nil, 0
+		m.env.Admission.Release(admission.Control, c.sent.unacknowledgedBytes)
+		c.sent.unacknowledged, c.sent.unacknowledgedBytes = nil, 0
 	}
-	if len(c.heldFrames) > 0 {
+	if len(c.state.heldFrames) > 0 {
 		// These frames were acknowledged, so the peer cannot know that they are lost.
-		c.heldFrames = nil
+		c.state.heldFrames = nil
 		p.losses.reportGap()
 	}
 }
 
 // removeConnection handles the end of c: it fails calls, reports possible loss and redials.
-func (m *Manager) removeConnection(c *connection, cause error) {
+func (c *connection) removeConnection(cause error) {
 	p := c.peer
 	wasControl, wasEstablished := p != nil && c == p.control, c.isEstablished()
-	m.unregisterConnection(c, cause)
+	c.unregisterConnection(cause)
 	switch {
 	case wasControl:
 		p.refusal = nil
 		if errors.Is(cause, host.ErrTLSRejected) {
 			// The process at the peer's address is not authenticated, but may be the peer.
-			p.refusal, p.refusedAt = cause, m.env.Clock.Now()
+			p.refusal, p.refusedAt = cause, c.manager.env.Clock.Now()
 		}
 		p.connections.handleControlLoss(c, wasEstablished, cause)
 	case c.hasUnacknowledgedMessages():

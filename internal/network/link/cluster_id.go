@@ -51,7 +51,7 @@ func (m *Manager) JoinCluster(clusterID uint64) {
 	reason := fmt.Errorf("node %q now belongs to %s", m.env.Self.Name, describeCluster(clusterID))
 	for _, id := range slices.Sorted(maps.Keys(m.connections)) {
 		if c := m.connections[id]; c != nil {
-			m.closeConnection(c, reason)
+			c.closeConnection(reason)
 		}
 	}
 }
@@ -61,7 +61,7 @@ func (m *Manager) FoundCluster(clusterID uint64) {
 	m.clusterID = clusterID
 	m.applyClusterVersion()
 	for _, c := range m.connections {
-		c.predatesCluster = c.kind != kindInquiry
+		c.remote.predatesCluster = c.kind != kindInquiry
 	}
 	m.announceState()
 }
@@ -71,30 +71,12 @@ func (m *Manager) FoundCluster(clusterID uint64) {
 func (m *Manager) InquireCluster(address string, done func(answer *wire.RefusalDetail, err error)) {
 	c := m.newConnection(nil, address)
 	c.kind = kindInquiry
-	c.seedDone = func(_ *Peer, err error) {
+	c.setup.seedDone = func(_ *Peer, err error) {
 		if refusal, isRefused := errors.AsType[*remoteRefusalError](err); isRefused && refusal.detail != nil {
 			done(refusal.detail, nil)
 		} else {
 			done(nil, err)
 		}
 	}
-	m.startDial(c, helloTimeout)
-}
-
-func (m *Manager) checkCluster(c *connection, hello *wire.Hello) error {
-	if m.clusterID == 0 && hello.ClusterId != 0 {
-		m.joiner.HandleClusterContact(hello.ClusterId, hello.ReceiverIsMember)
-	}
-	if hello.ClusterId == m.clusterID || hello.ClusterId == 0 && c.predatesCluster {
-		return nil
-	}
-	return fmt.Errorf("node %q belongs to %s, but node %q belongs to %s",
-		hello.Node.Name, describeCluster(hello.ClusterId), m.env.Self.Name, describeCluster(m.clusterID))
-}
-
-func describeCluster(clusterID uint64) string {
-	if clusterID == 0 {
-		return "no cluster yet"
-	}
-	return fmt.Sprintf("cluster %016x", clusterID)
+	c.startDial(helloTimeout)
 }

@@ -14,6 +14,15 @@ const maxHeldFrames = 4096
 
 var errStateMissing = errors.New("peer did not send the requested cluster state")
 
+// stateExchange synchronizes the cluster state over one connection.
+type stateExchange struct {
+	stream, lazyStream *clusterstate.Stream
+	// heldFrames wait while stream is behind. They have been acknowledged.
+	heldFrames []*wire.Frame
+	// These make the next frame carry the changes of their stream, even if it has no message.
+	needsChanges, needsLazyChanges bool
+}
+
 // State returns the node's copy of the cluster state, which links synchronize with their peers.
 func (m *Manager) State() *clusterstate.Table { return m.state }
 
@@ -31,30 +40,30 @@ func (p *Peer) SendState() {
 	if p.IsSelf() || p.IsSuspected() && !p.IsConnected() {
 		return
 	}
-	if c := p.dialler.ensureControl(); c != nil && c.stream.HasUnsentChanges() {
-		c.needsState = true
-		p.manager.scheduleFrame(c)
+	if c := p.dialler.ensureControl(); c != nil && c.state.stream.HasUnsentChanges() {
+		c.state.needsChanges = true
+		c.scheduleFrame()
 	}
 }
 
 // SendLazyState is SendState for the lazy entries. It does not dial.
 func (p *Peer) SendLazyState() {
-	if c := p.control; c != nil && c.isEstablished() && c.lazyStream.HasUnsentChanges() {
-		c.needsLazyState = true
-		p.manager.scheduleFrame(c)
+	if c := p.control; c != nil && c.isEstablished() && c.state.lazyStream.HasUnsentChanges() {
+		c.state.needsLazyChanges = true
+		c.scheduleFrame()
 	}
 }
 
-func (m *Manager) attachState(c *connection, frame *wire.Frame) {
+func (c *connection) attachState(frame *wire.Frame) {
 	// The overlay's messages are hints (I1), and need no fences. The hello of a new cluster needs its
 	// proposal, and a superseded boot sends the entry that has it refused.
-	needsChanges := c.outboxPayloadBytes > 0 || c.needsState || frame.Hello != nil && c.predatesCluster || m.localBoot.phase >= bootSuperseded
-	frame.ClusterUpdate = c.stream.BuildUpdate(frame.Number, c.acknowledgedNumber, needsChanges)
+	needsChanges := c.next.payloadBytes > 0 || c.state.needsChanges || frame.Hello != nil && c.remote.predatesCluster || c.manager.localBoot.phase >= bootSuperseded
+	frame.ClusterUpdate = c.state.stream.BuildUpdate(frame.Number, c.sent.acknowledgedNumber, needsChanges)
 	if slices.ContainsFunc(frame.ClusterUpdate.GetEntries(), (*wire.ClusterEntry).GetNeedsLazyEntries) {
-		c.lazyStream.ResendAll()
+		c.state.lazyStream.ResendAll()
 	}
-	frame.LazyUpdate = c.lazyStream.BuildUpdate(frame.Number, c.acknowledgedNumber, c.needsLazyState)
-	c.needsState, c.needsLazyState = false, false
+	frame.LazyUpdate = c.state.lazyStream.BuildUpdate(frame.Number, c.sent.acknowledgedNumber, c.state.needsLazyChanges)
+	c.state.needsChanges, c.state.needsLazyChanges = false, false
 }
 
 func (m *Manager) handleStateChange(changed []*wire.ClusterEntry) {
@@ -67,31 +76,31 @@ func (m *Manager) handleStateChange(changed []*wire.ClusterEntry) {
 	}
 	m.applyClusterVersion()
 	for _, onChange := range m.stateSubscribers {
-		m.deferCallback(func() { onChange(changed) })
+		m.local.deferCallback(func() { onChange(changed) })
 	}
 }
 
 // deliverAfterState delivers frame, and any frames before it, once this node has the sender's cluster state.
-func (m *Manager) deliverAfterState(c *connection, frame *wire.Frame) {
+func (c *connection) deliverAfterState(frame *wire.Frame) {
 	if update := frame.LazyUpdate; update.GetDigestLow() != 0 && update.BaseSequence == nil {
 		// The peer compares digests, as it does after each start. An old or empty disk so catches up at once.
 		c.peer.SendLazyState()
 	}
-	if c.stream.NeedsFrame(c.acknowledgedNumber) || c.lazyStream.NeedsFrame(c.acknowledgedNumber) {
-		m.scheduleFrame(c)
+	if c.state.stream.NeedsFrame(c.sent.acknowledgedNumber) || c.state.lazyStream.NeedsFrame(c.sent.acknowledgedNumber) {
+		c.scheduleFrame()
 	}
-	if c.stream.IsBehind() {
-		c.heldFrames = append(c.heldFrames, frame)
-		if len(c.heldFrames) > maxHeldFrames {
-			m.closeConnection(c, errStateMissing)
+	if c.state.stream.IsBehind() {
+		c.state.heldFrames = append(c.state.heldFrames, frame)
+		if len(c.state.heldFrames) > maxHeldFrames {
+			c.closeConnection(errStateMissing)
 		}
 		return
 	}
-	for len(c.heldFrames) > 0 {
-		held := c.heldFrames[0]
-		c.heldFrames = c.heldFrames[1:]
-		m.deliverFrame(c, held)
+	for len(c.state.heldFrames) > 0 {
+		held := c.state.heldFrames[0]
+		c.state.heldFrames = c.state.heldFrames[1:]
+		c.deliverFrame(held)
 	}
-	c.heldFrames = nil
-	m.deliverFrame(c, frame)
+	c.state.heldFrames = nil
+	c.deliverFrame(frame)
 }

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/bivane/fabric/internal/format/version"
@@ -33,24 +32,5 @@ func (m *Manager) applyClusterVersion() {
 		m.env.RaiseDiskFormat()
 	}
 	m.env.ClusterVersion.Finalize()
-	m.deferCallback(m.recheckPeers)
-}
-
-// checkClusterVersion refuses the node of c if its build cannot read what this node may send.
-func (m *Manager) checkClusterVersion(c *connection) error {
-	if current := m.env.ClusterVersion.GetCluster(); c.maxClusterVersion < current {
-		return &ExclusionError{Entry: m.state.GetEntry(formatVersionKey(m.clusterID)), Reason: fmt.Sprintf(
-			"the cluster has version %d, but the build of node %q supports at most %d: upgrade that node", current, c.handshake.Node, c.maxClusterVersion)}
-	}
-	return nil
-}
-
-// checkVersionRange refuses a node that has no cluster version in common with this one.
-func (m *Manager) checkVersionRange(c *connection, hello *wire.Hello) error {
-	if own := m.env.GetMaxClusterVersion(); version.Cluster(hello.MinClusterVersion) > own {
-		return fmt.Errorf("node %q needs cluster version %d, but node %q supports at most %d: upgrade through each release in turn",
-			hello.Node.Name, hello.MinClusterVersion, m.env.Self.Name, own)
-	}
-	c.maxClusterVersion = cmp.Or(version.Cluster(hello.MaxClusterVersion), version.MinCluster)
-	return m.checkClusterVersion(c)
+	m.local.deferCallback(m.validator.recheckPeers)
 }

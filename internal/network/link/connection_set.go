@@ -24,13 +24,13 @@ func (s *connectionSet) establishConnection(c *connection, hello *wire.Hello) {
 	}
 	p.dialler.failedDialCount = 0
 	p.NoteAddress(c.address)
-	c.advancePhase(phaseEstablished)
-	c.progressAt = m.env.Clock.Now()
-	c.helloTimer.Stop()
-	m.endDial(c, dialUncounted, true)
+	c.enterPhase(phaseEstablished)
+	c.sent.progressAt = m.env.Clock.Now()
+	c.setup.helloTimer.Stop()
+	m.dials.endDial(c, dialUncounted, true)
 	if c.address == "" {
 		// This sends the hello, and the answer gives this end its first RTT sample.
-		m.schedulePing(c)
+		c.schedulePing()
 	}
 	if c.isBulk() {
 		p.bulk.adoptConnection(c)
@@ -38,7 +38,7 @@ func (s *connectionSet) establishConnection(c *connection, hello *wire.Hello) {
 		s.adoptControl(c, hello)
 	}
 	p.applyState(c, hello)
-	m.finishSeedDial(c, p, nil)
+	c.finishSeedDial(p, nil)
 }
 
 // adoptControl takes a newly established control connection into use, unless a better one exists.
@@ -72,7 +72,7 @@ func (s *connectionSet) selectControl() bool {
 	if previous := p.control; previous != best {
 		if previous != nil {
 			p.dialler.startQueuedDial()
-			p.manager.schedulePing(previous)
+			previous.schedulePing()
 		}
 		p.control = best
 		p.announceState()
@@ -114,19 +114,19 @@ func (s *connectionSet) discardAbandoned(kept *connection) {
 	p := s.peer
 	for _, c := range slices.Clone(s.all) {
 		// A bulk connection that was dialled together with kept may be established before it.
-		if !c.isEstablished() || c == kept || kept != nil && c.isBulk() && c.openedAt >= kept.handshake.StartedAt {
+		if !c.isEstablished() || c == kept || kept != nil && c.isBulk() && c.remote.openedAt >= kept.remote.handshake.StartedAt {
 			continue
 		}
 		p.losses.hasDiscarded = p.losses.hasDiscarded || c.hasUnacknowledgedMessages()
 		p.calls.resetCalls(c)
-		p.manager.discardConnection(c, ErrReset)
+		c.discardConnection(ErrReset)
 	}
 }
 
 func (s *connectionSet) closeExpired(now time.Duration) {
 	for _, c := range s.all {
 		if err := s.checkExpiry(c, now); err != nil {
-			s.peer.manager.closeConnection(c, err)
+			c.closeConnection(err)
 			return
 		}
 	}
@@ -143,14 +143,14 @@ func (s *connectionSet) checkExpiry(c *connection, now time.Duration) error {
 			return errSilent
 		}
 	case c.isBulk() && c.hasUnacknowledgedMessages():
-		if len(c.unacknowledged) > 0 && now-max(c.unacknowledged[0].sentAt, c.progressAt) > bulkTimeout+p.monitor.RTT.UpperBound()+p.GetDelay() {
+		if len(c.sent.unacknowledged) > 0 && now-max(c.sent.unacknowledged[0].sentAt, c.sent.progressAt) > bulkTimeout+p.monitor.RTT.UpperBound()+p.GetDelay() {
 			return errSilent
 		}
 	case !c.isBulk() && c != p.control:
-		if now-c.progressAt > standbyTimeout {
+		if now-c.sent.progressAt > standbyTimeout {
 			return errIdle
 		}
-	case now-max(c.progressAt, c.receivedAt) > idleTimeout && !p.prober.isAwaited() && !c.hasUnacknowledgedMessages():
+	case now-max(c.sent.progressAt, c.received.at) > idleTimeout && !p.prober.isAwaited() && !c.hasUnacknowledgedMessages():
 		return errIdle
 	}
 	return nil
@@ -162,5 +162,5 @@ func (c *connection) isPreferredTo(other *connection) bool {
 		return c.rank > other.rank
 	}
 	isDialled := c.address != ""
-	return isDialled == (c.peer.manager.env.Self.Name < c.peer.node.Name)
+	return isDialled == (c.manager.env.Self.Name < c.peer.node.Name)
 }

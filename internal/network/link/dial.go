@@ -24,44 +24,46 @@ var errHelloTimeout = errors.New("no handshake within the timeout")
 // DialSeed connects to whichever node listens at address. That may be this node itself.
 func (m *Manager) DialSeed(address string, done func(*Peer, error)) {
 	c := m.newConnection(nil, address)
-	c.seedDone = done
-	m.startDial(c, helloTimeout)
+	c.setup.seedDone = done
+	c.startDial(helloTimeout)
 }
 
-func (m *Manager) finishSeedDial(c *connection, peer *Peer, err error) {
-	if done := c.seedDone; done != nil {
-		c.seedDone = nil
-		m.deferCallback(func() { done(peer, err) })
+func (c *connection) finishSeedDial(peer *Peer, err error) {
+	if done := c.setup.seedDone; done != nil {
+		c.setup.seedDone = nil
+		c.manager.local.deferCallback(func() { done(peer, err) })
 	}
 }
 
 // finishSelfDial reports whether accepted is the other end of one of this node's own seed dials.
 func (m *Manager) finishSelfDial(accepted *connection, hello *wire.Hello) bool {
 	dialled := m.connections[host.ConnectionID(hello.Rank)]
-	if dialled == nil || dialled.seedDone == nil {
+	if dialled == nil || dialled.setup.seedDone == nil {
 		return false
 	}
-	m.finishSeedDial(dialled, m.self, nil)
-	m.discardConnection(dialled, nil)
-	m.discardConnection(accepted, nil)
+	dialled.finishSeedDial(m.self, nil)
+	dialled.discardConnection(nil)
+	accepted.discardConnection(nil)
 	return true
 }
 
-func (m *Manager) registerConnection(c *connection, id host.ConnectionID, timeout time.Duration) *connection {
-	c.id, c.helloNumber = id, 1
-	c.helloTimer = m.env.Clock.AfterFunc(timeout, func() {
-		c.helloTimer = m.env.Clock.AfterFunc(helloGracePeriod+m.env.Admission.GetDelay(admission.Control), func() { m.closeConnection(c, errHelloTimeout) })
+func (c *connection) registerConnection(id host.ConnectionID, timeout time.Duration) {
+	m := c.manager
+	c.enterPhase(phaseConnecting)
+	c.id, c.sent.helloNumber = id, 1
+	c.setup.helloTimer = m.env.Clock.AfterFunc(timeout, func() {
+		c.setup.helloTimer = m.env.Clock.AfterFunc(helloGracePeriod+m.env.Admission.GetDelay(admission.Control), func() { c.closeConnection(errHelloTimeout) })
 	})
 	m.connections[id] = c
-	return c
 }
 
-func (m *Manager) startDial(c *connection, timeout time.Duration) {
-	m.registerConnection(c, m.env.Network.Dial(c.address), timeout)
+func (c *connection) startDial(timeout time.Duration) {
+	m := c.manager
+	c.registerConnection(m.env.Network.Dial(c.address), timeout)
 	c.rank = uint64(c.id)
 	if c.peer != nil && m.env.Self.Name < c.peer.node.Name {
 		c.rank |= preferredRank
 	}
-	m.scheduleFrame(c)
+	c.scheduleFrame()
 	m.statistics.DialCount++
 }

@@ -1,5 +1,7 @@
 package link
 
+import "slices"
+
 // First dials to unwatched peers share a window, which halves when one is too slow and grows when
 // one succeeds. A burst of cold requests so queues here, and does not overload the network or the
 // peers with handshakes that time out and are repeated.
@@ -14,62 +16,58 @@ type dialState uint8
 
 const (
 	dialUncounted dialState = iota
-	// dialQueued is a connection that only collects messages. Its peer cannot become suspected.
-	dialQueued
 	dialInWindow
 	dialRepeated
 	dialStateCount
 )
 
+// dialWindow decides when the dial of a control connection starts.
 type dialWindow struct {
 	size   int
 	counts [dialStateCount]int
-	// queue has at most one live connection for each peer.
+	// queue holds the connections in phaseQueued, at most one for each peer.
 	queue []*connection
 }
 
 // ShouldDeferDials reports that optional work should not open connections now.
-func (m *Manager) ShouldDeferDials() bool {
-	return m.dials.counts[dialQueued] > 0 || m.IsBusy()
-}
+func (m *Manager) ShouldDeferDials() bool { return len(m.dials.queue) > 0 || m.IsBusy() }
 
 // admitDial starts the dial of a new control connection, or queues it.
-func (m *Manager) admitDial(c *connection) {
+func (w *dialWindow) admitDial(c *connection) {
 	switch p := c.peer; {
 	case p.watchCount > 0:
 		p.dialler.dialControl(dialUncounted)
 	case p.IsSuspected():
 		p.dialler.dialControl(dialRepeated)
-	case m.dials.counts[dialInWindow] < m.dials.size:
+	case w.counts[dialInWindow] < w.size:
 		p.dialler.dialControl(dialInWindow)
 	default:
-		m.setDialState(c, dialQueued)
-		m.dials.queue = append(m.dials.queue, c)
+		w.queue = append(w.queue, c)
 	}
 }
 
-func (m *Manager) setDialState(c *connection, state dialState) {
-	m.dials.counts[c.dialState]--
-	m.dials.counts[state]++
-	c.dialState = state
+func (w *dialWindow) setDialState(c *connection, state dialState) {
+	w.counts[c.setup.dialState]--
+	w.counts[state]++
+	c.setup.dialState = state
+	if index := slices.Index(w.queue, c); index >= 0 {
+		w.queue = slices.Delete(w.queue, index, index+1)
+	}
 }
 
-// endDial takes c out of the window, and starts the queued dials that then fit.
-func (m *Manager) endDial(c *connection, next dialState, hasSucceeded bool) {
-	if c.dialState == dialInWindow && hasSucceeded {
-		m.dials.size = min(m.dials.size+1, maxDialWindow)
-	} else if c.dialState == dialInWindow && next == dialRepeated {
-		m.dials.size = max(m.dials.size/2, minDialWindow)
-	} else if c.dialState == dialRepeated && hasSucceeded {
+// endDial takes c out of the window or its queue, and starts the queued dials that then fit.
+func (w *dialWindow) endDial(c *connection, next dialState, hasSucceeded bool) {
+	switch state := c.setup.dialState; {
+	case state == dialInWindow && hasSucceeded:
+		w.size = min(w.size+1, maxDialWindow)
+	case state == dialInWindow && next == dialRepeated:
+		w.size = max(w.size/2, minDialWindow)
+	case state == dialRepeated && hasSucceeded:
 		// Peers that failed together tend to return together.
-		m.redials.timer.RunWithin(0)
+		c.manager.redials.timer.RunWithin(0)
 	}
-	m.setDialState(c, next)
-	for len(m.dials.queue) > 0 && m.dials.counts[dialInWindow] < m.dials.size {
-		queued := m.dials.queue[0]
-		m.dials.queue = m.dials.queue[1:]
-		if queued.dialState == dialQueued {
-			m.admitDial(queued)
-		}
+	w.setDialState(c, next)
+	for len(w.queue) > 0 && w.counts[dialInWindow] < w.size {
+		w.admitDial(w.queue[0])
 	}
 }

@@ -12,7 +12,7 @@ import (
 func (p *Peer) Probe() {
 	if p.IsSuspected() {
 		p.dialler.demandRedial()
-	} else if !p.IsSelf() && p.dialler.ensureControl() != nil && p.control.dialState != dialQueued {
+	} else if !p.IsSelf() && p.dialler.ensureControl() != nil && !p.control.isQueued() {
 		p.monitor.Detector.Probe()
 	}
 }
@@ -22,7 +22,7 @@ func (p *Peer) Probe() {
 func (p *Peer) ConfirmSilence(silence time.Duration) {
 	p.Probe()
 	if p.monitor.Detector.IsRunning() {
-		p.monitor.Detector.ExtendSilence(max(p.manager.env.Clock.Now()-silence, p.control.progressAt))
+		p.monitor.Detector.ExtendSilence(max(p.manager.env.Clock.Now()-silence, p.control.sent.progressAt))
 	}
 }
 

@@ -1,10 +1,6 @@
 package link
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -13,7 +9,8 @@ import (
 // rolls through a running cluster needs a version.Cluster instead.
 const WireVersion = 3
 
-func (m *Manager) buildHello(c *connection) *wire.Hello {
+func (c *connection) buildHello() *wire.Hello {
+	m := c.manager
 	hello := &wire.Hello{
 		WireVersion: WireVersion, Node: m.env.Self, BootId: m.env.BootID, ClusterId: m.clusterID,
 		Bulk: c.isBulk(), Rank: c.rank, Dialled: c.address != "", DiskStalled: m.disk.IsStalled(), Recovering: m.self.boot.isRecovering,
@@ -31,18 +28,19 @@ func (m *Manager) buildHello(c *connection) *wire.Hello {
 	return hello
 }
 
-func (m *Manager) handleHello(c *connection, frame *wire.Frame) {
+func (c *connection) handleHello(frame *wire.Frame) {
+	m := c.manager
 	hello := frame.Hello
 	if !hello.Dialled && c.address == "" && hello.WireVersion == WireVersion {
 		// These are late events of a dial that this node has already closed.
-		m.discardConnection(c, nil)
+		c.discardConnection(nil)
 		return
 	}
 	if hello.BootId == m.env.BootID && hello.Node.GetName() == m.env.Self.Name && m.finishSelfDial(c, hello) {
 		return
 	}
-	if err := m.checkHello(c, hello); err != nil {
-		m.refuseConnection(c, err)
+	if err := m.validator.checkHello(c, hello); err != nil {
+		c.refuseConnection(err)
 		return
 	}
 	if c.peer == nil {
@@ -61,39 +59,6 @@ func (m *Manager) handleHello(c *connection, frame *wire.Frame) {
 	} else if c.peer.boot.admitBoot(c, frame) {
 		c.peer.connections.establishConnection(c, hello)
 	}
-}
-
-func (m *Manager) checkHello(c *connection, hello *wire.Hello) error {
-	name, site := hello.Node.GetName(), hello.Node.GetSite()
-	switch {
-	case hello.WireVersion != WireVersion:
-		return fmt.Errorf("node %q has wire version %d, but node %q has %d", name, hello.WireVersion, m.env.Self.Name, WireVersion)
-	case name == "" || hello.BootId == 0:
-		return errors.New("hello has no node name or no boot ID")
-	case name != c.handshake.Node || site != c.handshake.Site:
-		return fmt.Errorf("node %q of site %q has a certificate for node %q of site %q", name, site, c.handshake.Node, c.handshake.Site)
-	case hello.ReceiverName != "" && hello.ReceiverName != m.env.Self.Name:
-		return fmt.Errorf("the address of node %q now belongs to node %q", hello.ReceiverName, m.env.Self.Name)
-	case c.peer != nil && name != c.peer.node.Name:
-		return fmt.Errorf("the address of node %q now belongs to node %q", c.peer.node.Name, name)
-	case hello.Inquiry:
-		return errInquiry
-	case name == m.env.Self.Name:
-		return newDuplicateNameError(m.env.Self)
-	}
-	if err := m.checkCluster(c, hello); err != nil {
-		return err
-	}
-	if err := m.checkVersionRange(c, hello); err != nil {
-		return err
-	}
-	if err := m.checkSite(hello.Node); err != nil {
-		return err
-	}
-	if hello.DomainPredatesUpgrade {
-		m.joiner.HandleUpgradedDomain(hello.Node)
-	}
-	return m.admission(hello.Node)
 }
 
 func (p *Peer) applyState(c *connection, hello *wire.Hello) {
@@ -120,20 +85,4 @@ func (p *Peer) setDiskStalled(isStalled bool) {
 		p.calls.failCalls(ErrDiskStalled, func(call *Call) bool { return call.needsDisk })
 	}
 	p.monitor.SetDiskStalled(isStalled)
-}
-
-func (m *Manager) recheckPeers() {
-	for _, p := range m.peers {
-		if !slices.ContainsFunc(p.connections.all, func(c *connection) bool { return c.isEstablished() }) {
-			continue
-		}
-		refusal := m.admission(p.node)
-		for _, c := range slices.Clone(p.connections.all) {
-			if refusal != nil {
-				m.refuseConnection(c, refusal)
-			} else if err := m.checkClusterVersion(c); err != nil && c.isEstablished() {
-				m.refuseConnection(c, err)
-			}
-		}
-	}
 }

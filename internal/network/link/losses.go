@@ -20,7 +20,7 @@ func (l *lossTracker) resetLink() {
 }
 
 func (l *lossTracker) notifyReset() {
-	l.peer.manager.deferCallback(func() { l.peer.manager.handler.HandleReset(l.peer) })
+	l.peer.manager.local.deferCallback(func() { l.peer.manager.handler.HandleReset(l.peer) })
 }
 
 // updateRemoteResetCount reports whether hello announces a new reset, and tells the handler if so.

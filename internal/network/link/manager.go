@@ -34,45 +34,41 @@ type Handler interface {
 	HandleRTT(peer *Peer, sample time.Duration)
 }
 
-// Manager owns a node's links. It implements host.ConnectionHandler.
+// Manager owns a node's links. It implements host.ConnectionHandler. It has the tables of peers and connections, and
+// each of its parts owns the state of one concern that spans them.
 type Manager struct {
-	env       *host.Environment
-	handler   Handler
+	env     *host.Environment
+	handler Handler
+	// clusterID is 0 until joiner has chosen a cluster.
 	clusterID uint64
 	joiner    Joiner
-	admission func(*wire.Node) error
 
 	state, lazyState *clusterstate.Table
 	stateSubscribers []func([]*wire.ClusterEntry)
-	localBoot        localBoot
 
-	self        *Peer
+	self *Peer
+	// peers and peersByName have the same peers, and never lose one.
 	peers       []*Peer
 	peersByName map[string]*Peer
+	// connections holds those that are neither queued nor closed.
 	connections map[host.ConnectionID]*connection
 	// flushQueue holds the connections that send a frame at the end of this turn.
 	flushQueue []*connection
 
-	redials redialQueue
-	dials   dialWindow
+	localBoot localBoot
+	validator peerValidator
+	refusals  refusalReporter
+	dials     dialWindow
+	redials   redialQueue
+	local     localQueue
+	uplink    uplink
 
-	localMessages []*wire.Message
-	callbacks     []func()
-	localTimer    *host.Timer
-
-	uplink      uplink
 	tracker     *reachability.Tracker
 	disk        *reachability.DiskMonitor
+	sweeper     sweeper
+	activeLinks activeLinkMonitor
 	packetLoss  packetLoss
-	sweepTimer  *host.Timer
-	sweepDueAt  time.Duration
-	activeLinks []activeLink
-	activeTimer *host.Timer
-
-	statistics       Statistics
-	nextRefusalLogAt time.Duration
-	lastRefusal      string
-	lastRefusalAt    time.Duration
+	statistics  Statistics
 }
 
 // NewManager returns a manager without connections.
@@ -81,11 +77,13 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 		env:         env,
 		handler:     handler,
 		joiner:      noJoiner{},
-		admission:   func(*wire.Node) error { return nil },
-		dials:       dialWindow{size: initialDialWindow},
 		peersByName: map[string]*Peer{},
 		connections: map[host.ConnectionID]*connection{},
+		refusals:    refusalReporter{env: env},
+		dials:       dialWindow{size: initialDialWindow},
 	}
+	m.validator = peerValidator{manager: m, checkNode: func(*wire.Node) error { return nil }}
+	m.local = localQueue{env: env, timer: env.Clock.NewTimer(func() { m.DeliverLocal() })}
 	m.tracker = reachability.NewTracker(env, func(node *wire.Node) *reachability.Monitor { return m.GetPeer(node).monitor })
 	m.uplink.initialize(m)
 	m.state = clusterstate.Load(env, disk.TableClusterEntry, m.handleStateChange)
@@ -96,12 +94,11 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 	m.self = m.GetPeer(env.Self)
 	m.self.boot.id = env.BootID
 	m.self.monitor.RTT.AddSample(0, 0)
-	m.localTimer = env.Clock.NewTimer(func() { m.DeliverLocal() })
 	m.disk = reachability.NewDiskMonitor(env, m.handleDiskChange)
 	m.redials = redialQueue{manager: m, timer: env.Clock.NewTimer(m.redials.dialNext)}
-	m.sweepTimer = env.Clock.NewTimer(m.sweepLinks)
-	m.activeTimer = env.Clock.NewTimer(m.probeSilentLinks)
-	m.scheduleSweep()
+	m.sweeper = sweeper{manager: m, timer: env.Clock.NewTimer(m.sweeper.sweepLinks)}
+	m.activeLinks = activeLinkMonitor{manager: m, timer: env.Clock.NewTimer(m.activeLinks.probeSilentLinks)}
+	m.sweeper.scheduleSweep()
 	return m
 }
 
@@ -146,30 +143,8 @@ func (m *Manager) AnnounceStop() {
 	m.announceState()
 }
 
-// SetAdmission refuses every node for which check returns an error, on open connections too. Before a
-// dial, check receives only the name and the site.
-func (m *Manager) SetAdmission(check func(*wire.Node) error) {
-	m.admission = check
-	m.recheckPeers()
-}
-
 // IsDiskStalled reports whether the node's oldest unfinished sync is older than timeouts.DiskStall.
 func (m *Manager) IsDiskStalled() bool { return m.disk.IsStalled() }
-
-// DeliverLocal runs deferred callbacks and delivers the queued loopback messages. It reports
-// whether there were any.
-func (m *Manager) DeliverLocal() bool {
-	if !m.hasLocalWork() {
-		return false
-	}
-	m.runCallbacks()
-	messages := m.localMessages
-	m.localMessages = nil
-	for _, message := range messages {
-		m.self.deliverMessage(nil, message)
-	}
-	return true
-}
 
 // Flush ends a turn: it sends one frame on each connection that has something to send.
 func (m *Manager) Flush() {
@@ -177,26 +152,12 @@ func (m *Manager) Flush() {
 	m.disk.Poll()
 	// FillPiggyback may append to flushQueue.
 	for index := 0; index < len(m.flushQueue); index++ {
-		m.flushConnection(m.flushQueue[index])
+		m.flushQueue[index].flushFrame()
 	}
 	clear(m.flushQueue)
 	m.flushQueue = m.flushQueue[:0]
-	if m.hasLocalWork() {
-		m.localTimer.RunWithin(0)
-	}
-}
-
-func (m *Manager) hasLocalWork() bool { return len(m.callbacks)+len(m.localMessages) > 0 }
-
-func (m *Manager) deferCallback(callback func()) { m.callbacks = append(m.callbacks, callback) }
-
-// runCallbacks leaves the callbacks that these defer for the next call.
-func (m *Manager) runCallbacks() {
-	callbacks := m.callbacks
-	m.callbacks = nil
-	for _, callback := range callbacks {
-		callback()
-		m.env.Admission.NoteStep()
+	if m.local.hasWork() {
+		m.local.timer.RunWithin(0)
 	}
 }
 

@@ -52,7 +52,7 @@ func (l monitoredLink) EstimateProbeTime() time.Duration {
 }
 
 func (l monitoredLink) FindAwaitedFrame() (time.Duration, bool) {
-	for _, frame := range l.control.unacknowledged {
+	for _, frame := range l.control.sent.unacknowledged {
 		if frame.isAwaited {
 			return frame.sentAt, true
 		}
@@ -70,8 +70,8 @@ func (l monitoredLink) CallForOutcome(request *wire.Message, timeout time.Durati
 
 func (l monitoredLink) HandleSilence() {
 	for _, c := range l.connections.all {
-		if c != l.control && c.isEstablished() && !c.isBulk() && c.progressAt > l.control.progressAt {
-			l.manager.closeConnection(l.control, errSilent)
+		if c != l.control && c.isEstablished() && !c.isBulk() && c.sent.progressAt > l.control.sent.progressAt {
+			l.control.closeConnection(errSilent)
 			return
 		}
 	}
@@ -79,5 +79,5 @@ func (l monitoredLink) HandleSilence() {
 }
 
 func (l monitoredLink) HandleChange() {
-	l.manager.deferCallback(func() { l.manager.handler.HandleHealthChange(l.Peer) })
+	l.manager.local.deferCallback(func() { l.manager.handler.HandleHealthChange(l.Peer) })
 }

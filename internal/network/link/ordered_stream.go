@@ -24,15 +24,15 @@ type orderedStream struct {
 }
 
 func (c *connection) isInTransit(stream *orderedStream) bool {
-	return stream != nil && (stream.queuedCount > 0 || stream.lastNumber > c.acknowledgedNumber)
+	return stream != nil && (stream.queuedCount > 0 || stream.lastNumber > c.sent.acknowledgedNumber)
 }
 
 // findStream returns nil unless an earlier message of the stream of message is in transit. It accepts a nil connection.
 func (c *connection) findStream(message *wire.Message) *orderedStream {
-	if c == nil || len(c.streams) == 0 {
+	if c == nil || len(c.bulk.streams) == 0 {
 		return nil
 	}
-	if stream := c.streams[streamID{message.Key, classifyMessage(message)}]; c.isInTransit(stream) {
+	if stream := c.bulk.streams[streamID{message.Key, classifyMessage(message)}]; c.isInTransit(stream) {
 		return stream
 	}
 	return nil
@@ -45,16 +45,16 @@ func (c *connection) joinStream(message *wire.Message, class admission.Class) *o
 	}
 	stream := c.findStream(message)
 	if stream == nil {
-		if c.streams == nil {
-			c.streams = map[streamID]*orderedStream{}
+		if c.bulk.streams == nil {
+			c.bulk.streams = map[streamID]*orderedStream{}
 		}
 		stream = &orderedStream{class: class}
-		c.streams[streamID{message.Key, classifyMessage(message)}] = stream
+		c.bulk.streams[streamID{message.Key, classifyMessage(message)}] = stream
 	}
 	stream.queuedCount++
 	return stream
 }
 
 func (c *connection) deleteFinishedStreams() {
-	maps.DeleteFunc(c.streams, func(_ streamID, stream *orderedStream) bool { return !c.isInTransit(stream) })
+	maps.DeleteFunc(c.bulk.streams, func(_ streamID, stream *orderedStream) bool { return !c.isInTransit(stream) })
 }

@@ -26,17 +26,17 @@ func (m *Manager) updatePacketLoss() {
 	var total packetLoss
 	for _, p := range m.peers {
 		c := p.control
-		if p.watchCount == 0 || c == nil || c.sentNumber == c.countedNumber {
+		if p.watchCount == 0 || c == nil || c.sent.number == c.path.countedNumber {
 			continue
 		}
-		frameCount, lostCount := int(c.sentNumber-c.countedNumber), m.env.Network.CountLostPackets(c.id)
-		sweep := packetLoss{float64(min(lostCount-c.lostCount, 1+frameCount/framesPerCountedLoss)), float64(frameCount)}
-		c.countedNumber, c.lostCount = c.sentNumber, lostCount
-		c.packetLoss.addSweep(sweep)
+		frameCount, lostCount := int(c.sent.number-c.path.countedNumber), m.env.Network.CountLostPackets(c.id)
+		sweep := packetLoss{float64(min(lostCount-c.path.lostCount, 1+frameCount/framesPerCountedLoss)), float64(frameCount)}
+		c.path.countedNumber, c.path.lostCount = c.sent.number, lostCount
+		c.path.packetLoss.addSweep(sweep)
 		total = packetLoss{total.lostCount + sweep.lostCount, total.frameCount + sweep.frameCount}
 	}
 	m.packetLoss.addSweep(total)
 }
 
 // IsLossy reports whether the path to the peer has recently lost enough packets to delay one ack in a hundred.
-func (p *Peer) IsLossy() bool { return p.control != nil && p.control.packetLoss.isHigh() }
+func (p *Peer) IsLossy() bool { return p.control != nil && p.control.path.packetLoss.isHigh() }

@@ -59,7 +59,7 @@ func (p *Peer) receivePayload(c *connection, message *wire.Message) *wire.Messag
 	if fragment != nil && fragment.Offset == 0 {
 		p.startPayload(c, class, int(fragment.TotalBytes))
 	}
-	payload := c.payloads[class]
+	payload := c.received.payloads[class]
 	switch {
 	case payload == nil:
 	case fragment == nil && payload.receivedBytes == payload.totalBytes:
@@ -83,19 +83,19 @@ func (p *Peer) startPayload(c *connection, class admission.Class, totalBytes int
 	p.dropPayload(c, class)
 	env := p.manager.env
 	payload := &incomingPayload{totalBytes: totalBytes, expiry: env.Clock.AfterFunc(payloadLifetime, func() { p.dropPayload(c, class) })}
-	if c.payloads == nil {
-		c.payloads = map[admission.Class]*incomingPayload{}
+	if c.received.payloads == nil {
+		c.received.payloads = map[admission.Class]*incomingPayload{}
 	}
-	c.payloads[class] = payload
+	c.received.payloads[class] = payload
 	env.Admission.Reserve(class, totalBytes)
 	env.Allocate(totalBytes, func(buffer []byte) { payload.buffer = buffer })
 }
 
 func (p *Peer) dropPayload(c *connection, class admission.Class) {
-	if payload := c.payloads[class]; payload != nil {
+	if payload := c.received.payloads[class]; payload != nil {
 		payload.expiry.Stop()
 		p.manager.env.Admission.Release(class, payload.totalBytes)
-		delete(c.payloads, class)
+		delete(c.received.payloads, class)
 	}
 }
 

@@ -76,11 +76,11 @@ func (p *Peer) SendAwaited(message *wire.Message) {
 // IsInTransit reports whether a Raft message of key that was sent by sentBy is known to be on its way. The
 // link then either delivers it or reports a reset, so it need not be repeated.
 func (p *Peer) IsInTransit(key string, sentBy time.Duration) bool {
-	if c := p.bulk.connection; c != nil && c.isInTransit(c.streams[streamID{key, admission.Control}]) {
+	if c := p.bulk.connection; c != nil && c.isInTransit(c.bulk.streams[streamID{key, admission.Control}]) {
 		return true
 	}
 	c := p.control
-	return c != nil && c.awaitedNumber > c.acknowledgedNumber && len(c.unacknowledged) > 0 && c.unacknowledged[0].sentAt <= sentBy
+	return c != nil && c.sent.hasAwaitedFrame() && len(c.sent.unacknowledged) > 0 && c.sent.unacknowledged[0].sentAt <= sentBy
 }
 
 // HasStreamInTransit reports whether message would follow an earlier one that is still on its way over the bulk connection.
@@ -147,7 +147,7 @@ func (p *Peer) deliverMessage(c *connection, message *wire.Message) {
 // announceState repeats the hello until the peer acknowledges it.
 func (p *Peer) announceState() {
 	if c := p.control; c != nil {
-		c.helloNumber = c.sentNumber + 1
-		p.manager.schedulePing(c)
+		c.sent.helloNumber = c.sent.getNextNumber()
+		c.schedulePing()
 	}
 }

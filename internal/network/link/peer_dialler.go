@@ -35,7 +35,7 @@ func (d *peerDialler) ensureControl() *connection {
 		return p.control
 	}
 	d.dialledAt = d.env.Clock.Now()
-	if err := p.manager.admission(&wire.Node{Name: p.node.Name, Site: p.node.Site}); err != nil {
+	if err := p.manager.validator.checkNode(&wire.Node{Name: p.node.Name, Site: p.node.Site}); err != nil {
 		d.failedDialCount++
 		p.prober.markSuspected(err)
 		d.scheduleRedial()
@@ -46,7 +46,7 @@ func (d *peerDialler) ensureControl() *connection {
 		address = cmp.Or(d.alternateAddress, address)
 	}
 	p.control = d.addConnection(address)
-	p.manager.admitDial(p.control)
+	p.manager.dials.admitDial(p.control)
 	return p.control
 }
 
@@ -69,14 +69,14 @@ func (d *peerDialler) setAddress(address string) {
 
 func (d *peerDialler) dialControl(state dialState) {
 	p := d.peer
-	p.manager.setDialState(p.control, state)
-	p.manager.startDial(p.control, d.computeDialTimeout())
+	p.manager.dials.setDialState(p.control, state)
+	p.control.startDial(d.computeDialTimeout())
 	p.prober.awaitAcknowledgement()
 }
 
 // startQueuedDial lets the peer's dial bypass the window.
 func (d *peerDialler) startQueuedDial() {
-	if d.peer.control != nil && d.peer.control.dialState == dialQueued {
+	if d.peer.control != nil && d.peer.control.isQueued() {
 		d.dialControl(dialUncounted)
 	}
 }

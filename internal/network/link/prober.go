@@ -27,8 +27,8 @@ func (r *prober) markSuspected(cause error) {
 	m.statistics.SuspicionCount++
 	p.monitor.MarkSuspected(cause)
 	p.calls.failAllCalls(ErrSuspected)
-	if p.control != nil && p.control.dialState == dialInWindow {
-		m.endDial(p.control, dialRepeated, false)
+	if p.control != nil && p.control.setup.dialState == dialInWindow {
+		m.dials.endDial(p.control, dialRepeated, false)
 	}
 	p.boot.retryHeldConnections()
 	m.redials.addPeer(p)
@@ -50,8 +50,8 @@ func (r *prober) restartDetector() {
 
 func (r *prober) isAwaited() bool {
 	p := r.peer
-	return p.control != nil && p.control.dialState != dialQueued &&
-		(len(p.calls.byID) > 0 || p.control.awaitedNumber > p.control.acknowledgedNumber)
+	return p.control != nil && !p.control.isQueued() &&
+		(len(p.calls.byID) > 0 || p.control.sent.hasAwaitedFrame())
 }
 
 // needsUpdate reports whether the peer is in a state that only a connection can end.
@@ -59,8 +59,8 @@ func (r *prober) needsUpdate() bool { return r.peer.IsOverdue() || !r.peer.IsAva
 
 func (r *prober) awaitAcknowledgement() {
 	p := r.peer
-	if p.control != nil && p.control.dialState != dialQueued && !p.IsSuspected() {
-		p.control.awaitedNumber = p.control.sentNumber + 1
+	if p.control != nil && !p.control.isQueued() && !p.IsSuspected() {
+		p.control.sent.awaitedNumber = p.control.sent.getNextNumber()
 		p.monitor.Detector.Await()
 	}
 }
@@ -73,10 +73,10 @@ func (r *prober) isDistant() bool {
 func (r *prober) sendProbe() {
 	p := r.peer
 	// A busy peer may acknowledge each probe only after the next one, and the probes would never end.
-	if c := p.control; !p.IsBusy() || c.awaitedNumber <= c.acknowledgedNumber {
-		c.awaitedNumber = c.sentNumber + 1
+	if c := p.control; !p.IsBusy() || !c.sent.hasAwaitedFrame() {
+		c.sent.awaitedNumber = c.sent.getNextNumber()
 	}
-	p.manager.schedulePing(p.control)
+	p.control.schedulePing()
 }
 
 func (r *prober) getSilenceTimeout() time.Duration {
@@ -94,13 +94,13 @@ func (r *prober) sendKeepalive(now time.Duration) {
 		silence = responderSilence
 	}
 	networkDelay := p.manager.tracker.GetNetworkDelay()
-	if networkDelay > 0 && c.awaitedNumber > c.acknowledgedNumber {
+	if networkDelay > 0 && c.sent.hasAwaitedFrame() {
 		return
 	}
 	silence += 4 * networkDelay
 	if p.IsSuspected() {
 		r.sendProbe()
-	} else if now-c.progressAt >= silence && (p.watchCount > 0 || p.monitor.IsDiskStalled() || c.hasUnacknowledgedMessages()) {
+	} else if now-c.sent.progressAt >= silence && (p.watchCount > 0 || p.monitor.IsDiskStalled() || c.hasUnacknowledgedMessages()) {
 		r.isKeepaliveResponder = false
 		// No request waits, so the keepalive has a longer timeout than a probe.
 		r.sendProbe()

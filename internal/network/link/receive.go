@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/reachability"
 )
 
@@ -17,17 +18,30 @@ const (
 	maxProgressHold = 100 * time.Millisecond
 )
 
+// receiveWindow tracks the frames that have arrived on an established connection.
+type receiveWindow struct {
+	// number is the highest frame received. It was reportedNumber at the last acknowledgement, and sweptNumber at the last sweep.
+	number, reportedNumber, sweptNumber uint64
+	// That frame waited eventWait for the event loop, which handled it at the time at.
+	at, eventWait time.Duration
+	// acknowledgementTimer is pending while an awaited frame is unacknowledged.
+	acknowledgementTimer *host.Timer
+	// payloads holds the incomplete payload of each of the peer's queues.
+	payloads map[admission.Class]*incomingPayload
+}
+
 // HandleOpen implements host.ConnectionHandler.
 func (m *Manager) HandleOpen(id host.ConnectionID, handshake host.Handshake) {
 	c := m.connections[id]
 	if c == nil {
-		c = m.registerConnection(m.newConnection(nil, ""), id, helloTimeout)
+		c = m.newConnection(nil, "")
+		c.registerConnection(id, helloTimeout)
 	} else if c.peer != nil && !c.isBulk() {
-		c.helloTimer.Reset(c.peer.dialler.computeDialTimeout())
+		c.setup.helloTimer.Reset(c.peer.dialler.computeDialTimeout())
 	}
-	c.advancePhase(phaseOpen)
-	c.handshake = handshake
-	c.openedAt = m.env.Clock.Now() - m.env.Admission.GetEventWait()
+	c.enterPhase(phaseOpen)
+	c.remote.handshake = handshake
+	c.remote.openedAt = m.env.Clock.Now() - m.env.Admission.GetEventWait()
 	if c.peer != nil && c == c.peer.control {
 		c.peer.prober.restartDetector()
 	}
@@ -36,21 +50,21 @@ func (m *Manager) HandleOpen(id host.ConnectionID, handshake host.Handshake) {
 // HandleClose implements host.ConnectionHandler.
 func (m *Manager) HandleClose(id host.ConnectionID, cause error) {
 	if c := m.connections[id]; c != nil {
-		m.removeConnection(c, cause)
+		c.removeConnection(cause)
 	}
 }
 
 // HandleProgress implements host.ConnectionHandler. It repeats the last acknowledgement.
 func (m *Manager) HandleProgress(id host.ConnectionID) {
 	if c := m.connections[id]; c != nil && c.isBulk() && c.isEstablished() && c.peer.IsConnected() {
-		m.acknowledgeOnControl(c)
+		c.acknowledgeOnControl()
 	}
 }
 
-func (m *Manager) acknowledgeOnControl(bulk *connection) {
-	control := bulk.peer.control
-	control.bulkAcknowledgements = append(control.bulkAcknowledgements, &wire.BulkAcknowledgement{Rank: bulk.rank, Number: bulk.receivedNumber})
-	m.scheduleFrame(control)
+func (c *connection) acknowledgeOnControl() {
+	control := c.peer.control
+	control.next.bulkAcknowledgements = append(control.next.bulkAcknowledgements, &wire.BulkAcknowledgement{Rank: c.rank, Number: c.received.number})
+	control.scheduleFrame()
 }
 
 // HandleFrame implements host.ConnectionHandler.
@@ -59,25 +73,25 @@ func (m *Manager) HandleFrame(id host.ConnectionID, frame *wire.Frame) {
 	switch {
 	case c == nil:
 	case frame.BusyNotice != nil:
-		m.handleBusyNotice(c, frame)
+		c.handleBusyNotice(frame)
 	case frame.Refusal != "":
-		m.handleRefusal(c, frame)
-	case c.duplicateCheck != nil:
-		c.duplicateCheck.holdFrame(frame)
+		c.handleRefusal(frame)
+	case c.phase == phaseHeld:
+		c.setup.duplicateCheck.holdFrame(frame)
 	default:
-		m.receiveFrame(c, frame)
+		c.receiveFrame(frame)
 	}
 }
 
 // handleBusyNotice also accepts a notice before the hello, which waits for the peer's event loop too.
-func (m *Manager) handleBusyNotice(c *connection, frame *wire.Frame) {
+func (c *connection) handleBusyNotice(frame *wire.Frame) {
 	p := c.peer
-	if p == nil || c.handshake.Node != p.node.Name {
+	if p == nil || c.remote.handshake.Node != p.node.Name {
 		return
 	}
 	stall := time.Duration(frame.BusyNotice.StallMs) * time.Millisecond
 	if !c.isEstablished() && !reachability.IsHung(stall) {
-		c.helloTimer.Reset(helloTimeout)
+		c.setup.helloTimer.Reset(helloTimeout)
 	}
 	switch {
 	case c != p.control || p.IsSuspected() && !c.isEstablished():
@@ -94,44 +108,45 @@ func (m *Manager) handleBusyNotice(c *connection, frame *wire.Frame) {
 
 // receiveFrame takes no entry from a process before its first hello is accepted. A later hello follows
 // the entries of its frame, because they may hold the proposal of the cluster that it names.
-func (m *Manager) receiveFrame(c *connection, frame *wire.Frame) {
-	hasNewHello := frame.Hello != nil && frame.Number > c.receivedNumber
+func (c *connection) receiveFrame(frame *wire.Frame) {
+	hasNewHello := frame.Hello != nil && frame.Number > c.received.number
 	if hasNewHello && !c.isEstablished() {
-		m.handleHello(c, frame)
+		c.handleHello(frame)
 		hasNewHello = false
 	}
 	if !c.isEstablished() {
 		return
 	}
-	c.lazyStream.HandleUpdate(frame.LazyUpdate)
-	c.stream.HandleUpdate(frame.ClusterUpdate)
+	c.state.lazyStream.HandleUpdate(frame.LazyUpdate)
+	c.state.stream.HandleUpdate(frame.ClusterUpdate)
 	if hasNewHello && !c.isClosed() {
-		m.handleHello(c, frame)
+		c.handleHello(frame)
 	}
 	if !c.isClosed() {
-		m.handleHeader(c, frame)
-		m.deliverAfterState(c, frame)
+		c.handleHeader(frame)
+		c.deliverAfterState(frame)
 	}
 }
 
-func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
-	if frame.Number <= c.receivedNumber {
+func (c *connection) handleHeader(frame *wire.Frame) {
+	m := c.manager
+	if frame.Number <= c.received.number {
 		return
 	}
 	p := c.peer
-	if frame.Number > c.receivedNumber+1 {
+	if frame.Number > c.received.number+1 {
 		p.losses.reportGap()
 	}
-	c.receivedNumber, c.receivedAt, c.receiveWait = frame.Number, m.env.Clock.Now(), m.env.Admission.GetEventWait()
+	c.received.number, c.received.at, c.received.eventWait = frame.Number, m.env.Clock.Now(), m.env.Admission.GetEventWait()
 	if !c.isBulk() {
 		p.monitor.RecordLoad(time.Duration(frame.BusyDelayMs) * time.Millisecond)
 	}
 	if c.isBulk() && len(frame.Messages) > 0 && p.IsConnected() {
-		m.acknowledgeOnControl(c)
+		c.acknowledgeOnControl()
 	} else if frame.Ping || c.isBulk() && len(frame.Messages) > 0 {
-		m.scheduleFrame(c)
+		c.scheduleFrame()
 	} else if frame.Awaited {
-		m.scheduleAcknowledgement(c)
+		c.scheduleAcknowledgement()
 	}
 	if !c.isBulk() && c != p.control {
 		// The peer may use this connection because the one that this end prefers is dead.
@@ -142,18 +157,18 @@ func (m *Manager) handleHeader(c *connection, frame *wire.Frame) {
 	}
 	for _, acknowledgement := range frame.BulkAcknowledgements {
 		for _, bulk := range p.connections.all {
-			if bulk.isBulk() && bulk.rank == acknowledgement.Rank && acknowledgement.Number >= bulk.acknowledgedNumber {
-				bulk.acknowledgeFrames(acknowledgement.Number, c.receivedAt)
+			if bulk.isBulk() && bulk.rank == acknowledgement.Rank && acknowledgement.Number >= bulk.sent.acknowledgedNumber {
+				bulk.acknowledgeFrames(acknowledgement.Number, c.received.at)
 			}
 		}
 	}
-	if frame.Acknowledged > c.acknowledgedNumber {
-		m.handleAcknowledgement(c, frame)
+	if frame.Acknowledged > c.sent.acknowledgedNumber {
+		c.handleAcknowledgement(frame)
 	}
 }
 
-func (m *Manager) handleAcknowledgement(c *connection, frame *wire.Frame) {
-	p, now := c.peer, m.env.Clock.Now()
+func (c *connection) handleAcknowledgement(frame *wire.Frame) {
+	p, now := c.peer, c.manager.env.Clock.Now()
 	sentAt, isTracked := c.acknowledgeFrames(frame.Acknowledged, now)
 	hold := time.Duration(frame.HoldMicroseconds) * time.Microsecond
 	if c == p.control {
@@ -164,29 +179,30 @@ func (m *Manager) handleAcknowledgement(c *connection, frame *wire.Frame) {
 			p.monitor.Detector.Stop()
 		}
 	}
-	sample := now - sentAt - hold - c.receiveWait - time.Duration(frame.WaitMs)*time.Millisecond
+	sample := now - sentAt - hold - c.received.eventWait - time.Duration(frame.WaitMs)*time.Millisecond
 	if !isTracked || c.isBulk() || hold > maxSampleHold || sample < 0 {
 		return
 	}
 	if p.monitor.RecordSample(sample) {
-		c.newSample, c.hasNewSample = sample, true
+		c.path.newSample, c.path.hasNewSample = sample, true
 	}
-	m.uplink.meter.recordSample(c, sentAt, sample)
+	c.manager.uplink.meter.recordSample(c, sentAt, sample)
 }
 
 // deliverFrame runs the handler, which may close c at any point.
-func (m *Manager) deliverFrame(c *connection, frame *wire.Frame) {
+func (c *connection) deliverFrame(frame *wire.Frame) {
+	m := c.manager
 	p := c.peer
-	m.runCallbacks()
+	m.local.runCallbacks()
 	if !m.localBoot.admitFrame(frame) {
 		return
 	}
 	if frame.Piggyback != nil && !c.isClosed() {
 		m.handler.HandlePiggyback(p, frame.Piggyback)
 	}
-	if c.hasNewSample {
-		c.hasNewSample = false
-		m.handler.HandleRTT(p, c.newSample)
+	if c.path.hasNewSample {
+		c.path.hasNewSample = false
+		m.handler.HandleRTT(p, c.path.newSample)
 	}
 	for _, message := range frame.Messages {
 		if c.isClosed() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 )
 
 const (
@@ -35,16 +36,26 @@ func (e *remoteRefusalError) Error() string {
 	return fmt.Sprintf("node %q refused the connection: %s", e.nodeName, e.reason)
 }
 
-func (m *Manager) refuseConnection(c *connection, reason error) {
+// refusalReporter tells the operator of the refusals in both directions.
+type refusalReporter struct {
+	env       *host.Environment
+	nextLogAt time.Duration
+	// lastReason is that of the last refusal of this node by a peer, which arrived at lastReceivedAt.
+	lastReason     string
+	lastReceivedAt time.Duration
+}
+
+func (c *connection) refuseConnection(reason error) {
+	m := c.manager
 	if c.isClosed() {
 		return
 	}
 	if !errors.Is(reason, errInquiry) {
-		m.logRefusal("refused a connection", c, reason.Error())
+		m.refusals.logRefusal("refused a connection", c, reason.Error())
 	}
 	detail := &wire.RefusalDetail{
 		ClusterId: m.clusterID, ClaimedClusterId: m.joiner.GetClaimedClusterID(),
-		ReceiverIsMember: m.joiner.IsMemberSite(c.handshake.Site) && m.HasStarted(c.handshake.Node),
+		ReceiverIsMember: m.joiner.IsMemberSite(c.remote.handshake.Site) && m.HasStarted(c.remote.handshake.Node),
 	}
 	// An excluded node may have entries that the cluster never gets, so it sends none with a refusal.
 	if exclusion, isExcluded := errors.AsType[*ExclusionError](reason); isExcluded && m.CheckOwnAdmission() == nil {
@@ -52,19 +63,20 @@ func (m *Manager) refuseConnection(c *connection, reason error) {
 	}
 	m.env.Network.Send(c.id, &wire.Frame{Refusal: reason.Error(), RefusalDetail: detail})
 	m.env.Clock.AfterFunc(refusalLinger, func() { m.env.Network.Close(c.id) })
-	m.removeRefusedConnection(c, reason)
+	c.removeRefusedConnection(reason)
 }
 
-func (m *Manager) handleRefusal(c *connection, frame *wire.Frame) {
+func (c *connection) handleRefusal(frame *wire.Frame) {
+	m := c.manager
 	m.env.Network.Close(c.id)
-	m.removeRefusedConnection(c, &remoteRefusalError{c.handshake.Node, frame.Refusal, frame.RefusalDetail})
+	c.removeRefusedConnection(&remoteRefusalError{c.remote.handshake.Node, frame.Refusal, frame.RefusalDetail})
 	if c.kind == kindInquiry && frame.RefusalDetail != nil {
 		return
 	}
-	m.logRefusal("peer refused the connection", c, frame.Refusal)
-	m.lastRefusal, m.lastRefusalAt = frame.Refusal, m.env.Clock.Now()
-	switch detail, p := frame.RefusalDetail, m.peersByName[c.handshake.Node]; {
-	case detail == nil || m.admission(&wire.Node{Name: c.handshake.Node, Site: c.handshake.Site}) != nil:
+	m.refusals.logRefusal("peer refused the connection", c, frame.Refusal)
+	m.refusals.lastReason, m.refusals.lastReceivedAt = frame.Refusal, m.env.Clock.Now()
+	switch detail, p := frame.RefusalDetail, m.peersByName[c.remote.handshake.Node]; {
+	case detail == nil || m.validator.checkNode(&wire.Node{Name: c.remote.handshake.Node, Site: c.remote.handshake.Site}) != nil:
 	case detail.ClusterId == m.clusterID && detail.Entry != nil:
 		m.localBoot.handleExclusion(m.state, &ExclusionError{frame.Refusal, detail.Entry, detail.SuccessorRunning})
 	case detail.ClusterId != 0 && m.clusterID == 0:
@@ -75,14 +87,14 @@ func (m *Manager) handleRefusal(c *connection, frame *wire.Frame) {
 	}
 }
 
-func (m *Manager) removeRefusedConnection(c *connection, reason error) {
+func (c *connection) removeRefusedConnection(reason error) {
 	if c.peer != nil && c == c.peer.control {
 		c.peer.prober.markSuspected(reason)
 	}
-	m.removeConnection(c, reason)
+	c.removeConnection(reason)
 	// Only the certificate says which node has answered.
-	if p := m.peersByName[c.handshake.Node]; p != nil && c.kind != kindInquiry && !errors.Is(reason, errInquiry) {
-		p.refusal, p.refusedAt = reason, m.env.Clock.Now()
+	if p := c.manager.peersByName[c.remote.handshake.Node]; p != nil && c.kind != kindInquiry && !errors.Is(reason, errInquiry) {
+		p.refusal, p.refusedAt = reason, c.manager.env.Clock.Now()
 	}
 }
 
@@ -96,15 +108,15 @@ func (p *Peer) GetRefusal() error {
 
 // RecentRefusal returns the reason for which a peer has refused this node within maxAge, or "".
 func (m *Manager) RecentRefusal(maxAge time.Duration) string {
-	if m.env.Clock.Now()-m.lastRefusalAt > maxAge {
+	if m.env.Clock.Now()-m.refusals.lastReceivedAt > maxAge {
 		return ""
 	}
-	return m.lastRefusal
+	return m.refusals.lastReason
 }
 
-func (m *Manager) logRefusal(message string, c *connection, reason string) {
-	if now := m.env.Clock.Now(); now >= m.nextRefusalLogAt {
-		m.nextRefusalLogAt = now + refusalLogInterval
-		m.env.Logger.Error(message, "peer", c.handshake.Node, "reason", reason)
+func (r *refusalReporter) logRefusal(message string, c *connection, reason string) {
+	if now := r.env.Clock.Now(); now >= r.nextLogAt {
+		r.nextLogAt = now + refusalLogInterval
+		r.env.Logger.Error(message, "peer", c.remote.handshake.Node, "reason", reason)
 	}
 }

@@ -127,7 +127,7 @@ func (q *SendQueue) enqueueMessage(message *wire.Message) *connection {
 	m := p.manager
 	m.env.Admission.NoteStep()
 	if p.IsSelf() {
-		m.localMessages = append(m.localMessages, message)
+		m.local.messages = append(m.local.messages, message)
 		return nil
 	}
 	if p.IsSuspected() && !p.IsConnected() || p.dialler.ensureControl() == nil {
@@ -141,7 +141,7 @@ func (q *SendQueue) enqueueMessage(message *wire.Message) *connection {
 	if !q.isSmall(sizeBytes) && !p.bulk.borrowControl(sizeBytes) {
 		return q.pushMessage(message, sizeBytes)
 	}
-	m.addToFrame(p.control, message, sizeBytes)
+	p.control.addToFrame(message, sizeBytes)
 	return p.control
 }
 
@@ -160,7 +160,7 @@ func (q *SendQueue) appendMessage(message *wire.Message, sizeBytes int, callID u
 	m, c := q.peer.manager, q.peer.bulk.ensureConnection()
 	q.messages = append(q.messages, queuedMessage{message, sizeBytes, c, c.joinStream(message, q.class), callID})
 	q.queuedBytes += sizeBytes
-	c.queuedCount++
+	c.bulk.queuedCount++
 	m.env.Admission.Reserve(q.class, sizeBytes)
 	return c
 }
@@ -169,7 +169,7 @@ func (q *SendQueue) popMessage() queuedMessage {
 	next := q.messages[0]
 	q.messages[0], q.messages = queuedMessage{}, q.messages[1:]
 	q.queuedBytes -= next.sizeBytes
-	next.connection.queuedCount--
+	next.connection.bulk.queuedCount--
 	q.peer.manager.env.Admission.Release(q.class, next.sizeBytes)
 	q.scheduleWaiters()
 	return next
@@ -191,9 +191,9 @@ func (q *SendQueue) sendMessage() int {
 		return 0
 	}
 	if next.stream != nil {
-		next.stream.lastNumber = next.connection.sentNumber + 1
+		next.stream.lastNumber = next.connection.sent.getNextNumber()
 	}
-	q.peer.manager.addToFrame(next.connection, next.message, next.sizeBytes)
+	next.connection.addToFrame(next.message, next.sizeBytes)
 	return next.sizeBytes
 }
 
@@ -201,6 +201,6 @@ func (q *SendQueue) sendMessage() int {
 func (q *SendQueue) discardMessages() {
 	for len(q.messages) > 0 {
 		c := q.popMessage().connection
-		c.lastMessageNumber = c.sentNumber + 1
+		c.sent.lastMessageNumber = c.sent.getNextNumber()
 	}
 }

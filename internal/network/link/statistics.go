@@ -24,7 +24,7 @@ func (m *Manager) Statistics() Statistics {
 	statistics.ConnectionCount = len(m.connections)
 	for _, p := range m.peers {
 		switch {
-		case p.IsSelf() || p.IsSuspected() && m.admission(p.node) != nil:
+		case p.IsSelf() || p.IsSuspected() && m.validator.checkNode(p.node) != nil:
 		case p.IsSuspected():
 			statistics.SuspectedLinks++
 		case p.monitor.IsDiskStalled():
@@ -51,14 +51,14 @@ func isMaintenance(message *wire.Message) bool {
 	}
 }
 
-func (m *Manager) countFrame(c *connection, frame *wire.Frame, size int) {
-	if c.peer != nil && c.peer.node.Site == m.env.Self.Site {
+func (s *Statistics) countFrame(c *connection, frame *wire.Frame, size int) {
+	if c.peer != nil && c.peer.node.Site == c.manager.env.Self.Site {
 		return
 	}
-	m.statistics.InterSiteFrames++
-	m.statistics.InterSiteBytes += uint64(size)
-	if c.outboxPayloadBytes > 0 || c.isBulk() || len(frame.BulkAcknowledgements) > 0 {
-		size = c.outboxBytes - c.outboxPayloadBytes + frame.Piggyback.SizeVT() + frame.ClusterUpdate.SizeVT() + frame.LazyUpdate.SizeVT()
+	s.InterSiteFrames++
+	s.InterSiteBytes += uint64(size)
+	if c.next.payloadBytes > 0 || c.isBulk() || len(frame.BulkAcknowledgements) > 0 {
+		size = c.next.sizeBytes - c.next.payloadBytes + frame.Piggyback.SizeVT() + frame.ClusterUpdate.SizeVT() + frame.LazyUpdate.SizeVT()
 	}
-	m.statistics.MaintenanceBytes += uint64(size)
+	s.MaintenanceBytes += uint64(size)
 }

@@ -25,15 +25,24 @@ const (
 
 var errIdle = errors.New("connection is idle")
 
-func (m *Manager) scheduleSweep() {
-	m.sweepDueAt = m.env.Clock.Now() + sweepInterval
-	m.sweepTimer.Reset(sweepInterval)
+// sweeper does the periodic work of all links.
+type sweeper struct {
+	manager *Manager
+	// timer is always pending, for dueAt.
+	timer *host.Timer
+	dueAt time.Duration
 }
 
-func (m *Manager) sweepLinks() {
+func (s *sweeper) scheduleSweep() {
+	s.dueAt = s.manager.env.Clock.Now() + sweepInterval
+	s.timer.Reset(sweepInterval)
+}
+
+func (s *sweeper) sweepLinks() {
+	m := s.manager
 	now, inputTime := m.env.Clock.Now(), m.tracker.GetInputTime()
-	lateness := now - m.sweepDueAt
-	m.scheduleSweep()
+	lateness := now - s.dueAt
+	s.scheduleSweep()
 	for _, p := range m.peers {
 		// After a local pause, acknowledgements may still wait in the socket buffers.
 		if lateness < sweepInterval {
@@ -41,16 +50,16 @@ func (m *Manager) sweepLinks() {
 		}
 		p.prober.sendKeepalive(inputTime)
 		for _, c := range p.connections.all {
-			if c.stream.IsBehind() {
+			if c.state.stream.IsBehind() {
 				// The acknowledgement shows whether the request or its answer was lost.
-				m.schedulePing(c)
+				c.schedulePing()
 			}
 		}
 		p.bulk.sweepConnection()
 		p.monitor.ExpireLoad()
 	}
 	m.updatePacketLoss()
-	m.selectActiveLinks()
+	m.activeLinks.selectActiveLinks()
 	m.tracker.WidenIsolationCheck()
 	m.uplink.meter.rate.ageEstimates()
 }

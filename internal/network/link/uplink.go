@@ -91,7 +91,7 @@ func (u *uplink) sendMessages() {
 
 func (u *uplink) paceConnection(c *connection) {
 	if !slices.Contains(u.paced, c) {
-		if env := u.manager.env; c.isEstablished() && env.Clock.Now()-c.progressAt > minIdleDuration {
+		if env := u.manager.env; c.isEstablished() && env.Clock.Now()-c.sent.progressAt > minIdleDuration {
 			env.Network.TuneForBulk(c.id)
 		}
 		u.paced = append(u.paced, c)
@@ -101,8 +101,8 @@ func (u *uplink) paceConnection(c *connection) {
 }
 
 func (u *uplink) setPacingRate(c *connection, bytesPerSecond float64) {
-	if rate := int(pacingHeadroom * bytesPerSecond); rate != c.pacingRate {
-		c.pacingRate = rate
+	if rate := int(pacingHeadroom * bytesPerSecond); rate != c.bulk.pacingRate {
+		c.bulk.pacingRate = rate
 		u.manager.env.Network.SetPacingRate(c.id, rate)
 	}
 }

@@ -48,14 +48,14 @@ type reference struct {
 // getQueueingDelay returns the part of sample that neither the path nor a shortage of CPU explains.
 func (r *reference) getQueueingDelay(sample, lateness time.Duration) time.Duration {
 	c := r.connection
-	baseline := c.baseline.getValue()
-	return sample - baseline - max(baseline/jitterDivisor, jitterFactor*c.idleJitter.value) - (lateness - r.lateness) - c.peer.monitor.EstimateReadDelay()
+	baseline := c.path.baseline.getValue()
+	return sample - baseline - max(baseline/jitterDivisor, jitterFactor*c.path.idleJitter.value) - (lateness - r.lateness) - c.peer.monitor.EstimateReadDelay()
 }
 
 // countUnansweredProbe takes the age of a probe as a sample, because a full queue loses packets.
 func (r *reference) countUnansweredProbe(now, lateness time.Duration) {
 	c := r.connection
-	if queueingDelay := r.getQueueingDelay(now-r.probedAt, lateness); c.acknowledgedNumber < r.probeNumber && queueingDelay > max(r.queueingDelay, minDrainDuration) {
+	if queueingDelay := r.getQueueingDelay(now-r.probedAt, lateness); c.sent.acknowledgedNumber < r.probeNumber && queueingDelay > max(r.queueingDelay, minDrainDuration) {
 		r.queueingDelay, r.sentAt = queueingDelay, r.probedAt
 	}
 }
@@ -96,7 +96,7 @@ func (u *uplinkMeter) getLateness() time.Duration {
 
 func (u *uplinkMeter) getReferenceRTT() (longest time.Duration) {
 	for _, r := range u.references {
-		longest = max(longest, r.connection.baseline.getValue())
+		longest = max(longest, r.connection.path.baseline.getValue())
 	}
 	return longest
 }
@@ -123,10 +123,10 @@ func (u *uplinkMeter) sendProbe() {
 	}
 	u.updateRate()
 	u.probeCount++
-	if next := u.references[u.probeCount%len(u.references)]; next.connection.acknowledgedNumber >= next.probeNumber {
-		next.probeNumber, next.probedAt = next.connection.sentNumber+1, u.uplink.manager.env.Clock.Now()
+	if next := u.references[u.probeCount%len(u.references)]; next.connection.sent.acknowledgedNumber >= next.probeNumber {
+		next.probeNumber, next.probedAt = next.connection.sent.getNextNumber(), u.uplink.manager.env.Clock.Now()
 		next.lateness = u.getLateness()
-		u.uplink.manager.schedulePing(next.connection)
+		next.connection.schedulePing()
 	}
 }
 
@@ -138,7 +138,7 @@ func (u *uplinkMeter) selectReferences() {
 	previous := u.references
 	u.references, u.selectedAt = nil, m.env.Clock.Now()
 	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(p *Peer) bool {
-		return !u.uplink.isUsedBy(p) || !p.IsConnected() || p.IsSuspected() || p.control.baseline.getValue() == 0
+		return !u.uplink.isUsedBy(p) || !p.IsConnected() || p.IsSuspected() || p.control.path.baseline.getValue() == 0
 	})
 	for len(u.references) < referenceCount && len(candidates) > 0 {
 		nearest := slices.MinFunc(candidates, func(a, b *Peer) int {
@@ -164,17 +164,17 @@ func (u *uplinkMeter) recordSample(c *connection, sentAt, sample time.Duration) 
 	isMeasuring := u.timer.IsPending() && u.uplink.countBytesInTransit() >= minMeasuredBytes
 	// Near its minimum rate, the node is no likely cause of a delay either.
 	if !isMeasuring || u.rate.bytesPerSecond < 2*minUplinkRate {
-		c.idleJitter.recordSample(sample)
+		c.path.idleJitter.recordSample(sample)
 	}
 	switch now := m.env.Clock.Now(); {
-	case !isMeasuring || sample-cmp.Or(c.baseline.getValue(), sample) <= u.rate.getDrainDuration():
-		c.baseline.recordSample(now, sample)
+	case !isMeasuring || sample-cmp.Or(c.path.baseline.getValue(), sample) <= u.rate.getDrainDuration():
+		c.path.baseline.recordSample(now, sample)
 	case u.rate.hasPauseFailed(now):
 		// Until now, the delay might have been a queue that this node has caused.
 		for _, r := range u.references {
-			r.connection.baseline = rttBaseline{}
+			r.connection.path.baseline = rttBaseline{}
 		}
-		c.baseline.recordSample(now, sample)
+		c.path.baseline.recordSample(now, sample)
 	}
 	if sampled := findReference(u.references, c); isMeasuring && sampled != nil && sentAt >= sampled.probedAt {
 		sampled.queueingDelay, sampled.sentAt = sampled.getQueueingDelay(sample, u.getLateness()), sentAt
