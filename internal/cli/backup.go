@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -32,7 +31,7 @@ func newBackupCommand() *cobra.Command {
 		}
 		if !*verifyOnly {
 			_, err := flags.runWithProgress(command, func(cluster *backup.Cluster) error {
-				return writeBackupFile(command.Context(), cluster, path, partition)
+				return writeBackupFile(path, func(output *archive.Writer) error { return cluster.WriteBackup(command.Context(), output, partition) })
 			}, func(progress *backup.Progress) string {
 				return fmt.Sprintf("listed %d of %d home shards", progress.ShardCount.Load(), partition.CountShards())
 			})
@@ -72,7 +71,7 @@ func parsePartition(text string) (backup.Partition, error) {
 }
 
 // writeBackupFile gives the file its name only when it is complete and synced.
-func writeBackupFile(ctx context.Context, cluster *backup.Cluster, path string, partition backup.Partition) error {
+func writeBackupFile(path string, write func(*archive.Writer) error) error {
 	if err := checkAbsent(path); err != nil {
 		return err
 	}
@@ -81,7 +80,7 @@ func writeBackupFile(ctx context.Context, cluster *backup.Cluster, path string, 
 		return err
 	}
 	defer os.Remove(file.Name())
-	if err := errors.Join(cluster.WriteBackup(ctx, archive.NewWriter(file), partition), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(archive.NewWriter(file)), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	// Another backup may have finished meanwhile.

@@ -96,7 +96,7 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 			lowestCount = replicaCount
 			return line, nil
 		}
-		obstacle := "other documents are registered with their IDs: each node's log names them"
+		obstacle := "they were set aside after a revival: save and erase them with `bivane salvage FILE --discard`"
 		if replicaCount > unregisteredCount {
 			obstacle = findDrainObstacle(command, client)
 		}

@@ -66,7 +66,7 @@ func TestWaitEndsOnlyWithProofOrANamedCause(t *testing.T) {
 		"drain of an absent node": {waitForDrain, []*wire.ClusterStatus{otherNode}, "no longer lists"},
 		"drain without a quorum":  {waitForDrain, []*wire.ClusterStatus{newDrainStatus(5, 1, 3)}, "have no quorum"},
 		"drain without a domain":  {waitForDrain, []*wire.ClusterStatus{newDrainStatus(5, 0, 2)}, "2 failure domains"},
-		"unregistered replicas":   {waitForDrain, []*wire.ClusterStatus{unregistered}, "are registered with their IDs"},
+		"unregistered replicas":   {waitForDrain, []*wire.ClusterStatus{unregistered}, "bivane salvage"},
 		"slow drain":              {waitForDrain, slowDrain, ""},
 		"drain beside an outage":  {waitForDrain, drainBesideOutage, ""},
 	} {

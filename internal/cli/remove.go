@@ -25,7 +25,7 @@ are rebuilt from the others. A removal cannot be undone, and the name cannot be 
 	}
 	flags := addAdminFlags(command)
 	isLost := command.Flags().Bool("lost", false, "it is down and will not return")
-	isForced := command.Flags().Bool("force", false, 
+	isForced := command.Flags().Bool("force", false,
 		"with --lost: also if it still answers, if no node remembers the name, or if at most half of the sites are reachable")
 	shouldWait := command.Flags().Bool("wait", false, "after the removal, show progress until no split is under-replicated")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

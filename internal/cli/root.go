@@ -19,6 +19,7 @@ func NewRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newReviveCommand(),
+		newSalvageCommand(),
 		newDevCommand(),
 		newNodeCommand(),
 		newInitCommand(),

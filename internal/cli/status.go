@@ -117,8 +117,8 @@ func printSummary(output io.Writer, status *wire.ClusterStatus) {
 				node.Name, node.QuarantinedReplicas)
 		}
 		if node.UnregisteredReplicas > 0 {
-			fmt.Fprintf(output, "Node %s keeps %d replicas that do not serve, because other documents are registered with their IDs. Its log names them.\n",
-				node.Name, node.UnregisteredReplicas)
+			fmt.Fprintf(output, "Node %s has set %d replicas aside after a revival, such as those of %q. They do not serve, and may hold lost edits "+
+				"or deleted content. `bivane salvage` lists, saves and discards them.\n", node.Name, node.UnregisteredReplicas, node.UnregisteredDocuments)
 		}
 	}
 	if slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.BlockedReplicas > 0 }) {

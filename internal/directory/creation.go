@@ -152,6 +152,10 @@ func (d *Directory) HandlePrepare(from *link.Peer, message *wire.Message, capaci
 			firstError = capacityError
 			break
 		}
+		if d.IsVoid(group.Key) {
+			firstError = errors.New("the node has not compared its replicas with the revived home shard")
+			break
+		}
 		firstError = cmp.Or(firstError, d.engine.Prepare(group))
 	}
 	d.dormantTimer.RunWithin(dormantGracePeriod)

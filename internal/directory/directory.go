@@ -19,6 +19,7 @@ type Directory struct {
 	engine        *replication.Engine
 	router        *routing.Router
 	chooseMembers MemberChooser
+	isRemoved     func(*wire.Node) bool
 
 	dormantTimer *host.Timer
 	// dormantGroups holds the IDs of the groups that were dormant at the last review.
@@ -29,21 +30,46 @@ type Directory struct {
 	// isDeferred holds the replicas whose publication is a deferred step.
 	isDeferred map[*replication.Replica]bool
 
-	revivalHistory *revivalHistory
+	// comparisons is keyed by the key of a home shard.
+	comparisons map[string]*comparisonQueue
+	reporter    *reporter
 }
 
-// New returns a directory, which soon resolves the dormant replicas that the store holds.
+// New returns a directory, which soon resolves the dormant replicas that the store holds. isRemoved reports whether
+// an operator has removed a node.
 func New(
-	env *host.Environment, links *link.Manager, engine *replication.Engine, router *routing.Router, chooseMembers MemberChooser,
+	env *host.Environment, links *link.Manager, engine *replication.Engine, router *routing.Router,
+	chooseMembers MemberChooser, isRemoved func(*wire.Node) bool,
 ) *Directory {
 	d := &Directory{
-		env: env, links: links, engine: engine, router: router, chooseMembers: chooseMembers,
+		env: env, links: links, engine: engine, router: router, chooseMembers: chooseMembers, isRemoved: isRemoved,
 		publications: map[string]*publication{}, isQueued: map[*replication.Replica]bool{},
-		isDeferred: map[*replication.Replica]bool{}, revivalHistory: loadRevivalHistory(env, links.State().ListEntries(RevivalKeyPrefix)),
+		isDeferred: map[*replication.Replica]bool{}, comparisons: map[string]*comparisonQueue{},
 	}
-	links.SubscribeState(d.revivalHistory.recordRevivals)
+	d.reporter = &reporter{
+		Directory: d, ledger: map[string]*wire.ClusterEntry{}, started: map[string]*wire.ClusterEntry{}, reportKey: reportKeyPrefix + env.Self.Name,
+	}
 	d.dormantTimer = env.Clock.AfterFunc(0, d.reviewDormant)
 	return d
+}
+
+// PrepareCommand returns the command that the owner of the home shard with shardKey proposes for requested.
+func (d *Directory) PrepareCommand(shardKey string, requested *wire.ShardCommand) *wire.ShardCommand {
+	if len(requested.Updates) == 0 {
+		return requested
+	}
+	command := &wire.ShardCommand{
+		Create: requested.Create, Abort: requested.Abort, Replaced: requested.Replaced, IsSpeculative: requested.IsSpeculative,
+		Updates: requested.Updates, UsesLineage: d.env.ClusterVersion.IsFinalized(),
+	}
+	// After a complete revival, clients may have seen an ID free, so only its deletion may still be claimed.
+	if revival := d.findRevival(shardKey); revival != nil && !IsRevivalIncomplete(revival) {
+		command.Updates = nil
+		for _, update := range requested.Updates {
+			command.Updates = append(command.Updates, &wire.KeyedRecord{Key: update.Key, Record: update.Record, IsUpdateOnly: !update.Record.Configuration.Deleted})
+		}
+	}
+	return command
 }
 
 // FindRegistered returns the record of key in this node's replica of its home shard, or nil.

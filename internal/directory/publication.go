@@ -67,16 +67,11 @@ func (d *Directory) HandleOwnerChange(replica *replication.Replica) {
 // PublishTombstone publishes the committed deletion of a group that has no owner. done receives the record
 // that is registered afterwards, which is another one if tombstone has been superseded.
 func (d *Directory) PublishTombstone(key string, tombstone *wire.Record, done func(*wire.Record, *wire.Error)) {
-	d.publishUpdate(&wire.KeyedRecord{Key: key, Record: tombstone}, done)
-}
-
-// publishUpdate passes done the record that is registered after update.
-func (d *Directory) publishUpdate(update *wire.KeyedRecord, done func(*wire.Record, *wire.Error)) {
-	d.writeHomeShard(update.Key, &wire.ShardCommand{Updates: []*wire.KeyedRecord{update}}, func(_ *wire.Record, failure *wire.Error) {
+	d.writeHomeShard(key, &wire.ShardCommand{Updates: []*wire.KeyedRecord{{Key: key, Record: tombstone}}}, func(_ *wire.Record, failure *wire.Error) {
 		if failure != nil {
 			done(nil, failure)
 		} else {
-			d.ReadHomeShard(update.Key, done)
+			d.ReadHomeShard(key, done)
 		}
 	})
 }

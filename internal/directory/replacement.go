@@ -30,18 +30,19 @@ func (d *Directory) ReplaceLostDocument(loss Loss, done func(*wire.Record, *wire
 		generation := d.GetNextGeneration(loss.Key, loss.Newest)
 		group := &wire.KeyedRecord{Key: loss.Key, Record: location.NewReplacement(d.env.NewID(), members, loss.Newest, generation)}
 		group.Record.Configuration.CreatedByRestore = true
+		group.Record.Configuration.Lineage = d.ExtendLineage(loss.Key, loss.Newest.Configuration)
 		d.callMembers([]*wire.KeyedRecord{group}, (*link.Peer).CallDurable, newPrepare, func(err error) {
 			if err != nil {
 				fail(err)
 				return
 			}
-			d.ReplaceRegistration(group, loss.Registered, done)
+			d.replaceRegistration(group, loss.Registered, done)
 		})
 	})
 }
 
-// ReplaceRegistration registers group in place of replaced, unless that record was superseded meanwhile.
-func (d *Directory) ReplaceRegistration(group *wire.KeyedRecord, replaced *wire.Record, done func(*wire.Record, *wire.Error)) {
+// replaceRegistration registers group in place of replaced, unless that record was superseded meanwhile.
+func (d *Directory) replaceRegistration(group *wire.KeyedRecord, replaced *wire.Record, done func(*wire.Record, *wire.Error)) {
 	d.writeHomeShard(group.Key, &wire.ShardCommand{Create: group, Replaced: replaced}, done)
 }
 
@@ -49,5 +50,6 @@ func (d *Directory) ReplaceRegistration(group *wire.KeyedRecord, replaced *wire.
 func (d *Directory) DeleteLostDocument(loss Loss, done func(*wire.Record, *wire.Error)) {
 	tombstone := &wire.KeyedRecord{Key: loss.Key, Record: location.NewTombstone(loss.Newest, d.GetNextGeneration(loss.Key, loss.Newest))}
 	tombstone.Record.Configuration.RequestId = loss.RequestID
-	d.ReplaceRegistration(tombstone, loss.Registered, done)
+	tombstone.Record.Configuration.Lineage = d.ExtendLineage(loss.Key, loss.Newest.Configuration)
+	d.replaceRegistration(tombstone, loss.Registered, done)
 }

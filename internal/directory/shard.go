@@ -18,7 +18,7 @@ const (
 	countName    = "n"
 	recordPrefix = "r"
 	// reregisteredPrefix marks the keys whose registration came from an update instead of a creation.
-	// The value is the group ID while every update of that group has been tentative, and then empty.
+	// Only applyLegacyUpdate uses the value.
 	reregisteredPrefix = "u"
 )
 
@@ -171,7 +171,11 @@ func (s *Shard) NotifyApplied() {
 
 func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Record) {
 	for _, update := range command.Updates {
-		s.applyUpdate(update)
+		if command.UsesLineage {
+			s.applyUpdate(update)
+		} else {
+			s.applyLegacyUpdate(update)
+		}
 	}
 	if group := command.Abort; group != nil {
 		registered = s.FindRecord(group.Key)
@@ -193,79 +197,23 @@ func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Recor
 
 func (s *Shard) applyUpdate(update *wire.KeyedRecord) {
 	known := s.FindRecord(update.Key)
-	if update.IsUpdateOnly {
-		if isUpdateOf(update.Record, known) {
-			s.storeRecord(update, known)
-		}
+	isClaim := !isSameGroup(update.Record, known)
+	if isClaim && update.IsUpdateOnly || !location.AdmitsClaim(update.Record, known, isClaim && s.isRegained(update.Key)) {
 		return
 	}
-	isMissed := !isUpdateOf(update.Record, known) && isMissedRegistration(update.Record, known) || s.replacesTentative(update, known)
-	if isMissed || isUpdateOf(update.Record, known) {
-		s.storeRecord(update, known)
-	}
-	// A tombstone is no evidence that its group has served since the revival.
-	isTentative := update.IsTentative || update.Record.Configuration.Deleted
-	switch name := reregisteredPrefix + update.Key; {
-	case isMissed && isTentative:
-		s.replica.Values().Set(name, binary.AppendUvarint(nil, update.Record.Configuration.GroupId))
-	case isMissed || !isTentative && s.isTentative(update.Key, update.Record):
-		s.replica.Values().Set(name, nil)
+	s.storeRecord(update, known)
+	if isClaim {
+		s.replica.Values().Set(reregisteredPrefix+update.Key, nil)
 	}
 }
 
-// replacesTentative prefers a group with a quorum to one that has not served since its registration. A higher generation
-// yields only if it predates two revivals, between which the other group may have served. Its replicas are then kept.
-func (s *Shard) replacesTentative(update *wire.KeyedRecord, registered *wire.Record) bool {
-	candidate := update.Record.Configuration
-	if update.IsTentative || registered == nil || isSameGroup(update.Record, registered) || candidate.Deleted {
+// isRegained reads the store only in a revived shard.
+func (s *Shard) isRegained(key string) bool {
+	if !isRevivedShard(s.replica.Configuration()) {
 		return false
 	}
-	yields := !registered.Configuration.Deleted
-	if !location.IsUnregistered(candidate, registered) {
-		yields = !isRestoreOf(registered, update.Record) &&
-			getIssuedGeneration(registered.Configuration)/generationsPerRevival+1 < s.replica.Configuration().Generation
-	}
-	return yields && s.isTentative(update.Key, registered)
-}
-
-// isRestoreOf reports whether a restore has replaced the group of lost with that of record. A restore into a free ID has replaced none.
-func isRestoreOf(record, lost *wire.Record) bool {
-	restored := record.Configuration
-	if restored.Generation < firstReleaseGeneration {
-		// Release 6312968 did not name the lost group, so a later restore of its replacement does not name it either.
-		return restored.CreatedByRestore && restored.Generation > lost.Configuration.Generation
-	}
-	return location.HasReplacedGroup(restored, lost.Configuration)
-}
-
-func (s *Shard) isTentative(key string, record *wire.Record) bool {
-	groupID, isReregistered := s.findReregistration(key)
-	return isReregistered && groupID == record.Configuration.GroupId
-}
-
-// findReregistration reads the store only in a revived shard.
-func (s *Shard) findReregistration(key string) (tentativeGroupID uint64, found bool) {
-	if s.replica.Configuration().Generation == 0 {
-		return 0, false
-	}
-	stored, found := s.replica.Values().Get(reregisteredPrefix + key)
-	tentativeGroupID, _ = binary.Uvarint(stored)
-	return tentativeGroupID, found
-}
-
-// isMissedRegistration reports whether the shard has lost the registration of record's group in a revival.
-// Only a group that has started sends updates, and it starts only after its registration.
-func isMissedRegistration(record, registered *wire.Record) bool {
-	switch {
-	case registered == nil:
-		return true
-	case registered.Configuration.Deleted:
-		// A revival lies between the deletion and record. A higher generation alone does not prove that order.
-		return isSeparatedByRevival(registered, record)
-	default:
-		// A restore replaces a lost group. Any other registered group may have acknowledged edits since the last revival.
-		return isRestoreOf(record, registered)
-	}
+	_, found := s.replica.Values().Get(reregisteredPrefix + key)
+	return found
 }
 
 // storeRecord writes the count together with the record, because a command that is applied again adds none.

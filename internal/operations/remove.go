@@ -114,6 +114,9 @@ func checkRemovable(node *wire.NodeStatus, mode RemovalMode) error {
 	case mode == RemoveLost:
 		return fmt.Errorf("node %q is running and has %d replicas: remove it without --lost, which moves them first, or add --force",
 			node.Name, node.Replicas)
+	case node.UnregisteredReplicas > 0 && node.Replicas == node.UnregisteredReplicas:
+		return fmt.Errorf("node %q has %d replicas that it has set aside after a revival: save and erase them with `bivane salvage FILE --discard`",
+			node.Name, node.Replicas)
 	default:
 		return fmt.Errorf("node %q is not drained: it is %s and has reported %d replicas", node.Name, node.State, node.Replicas)
 	}

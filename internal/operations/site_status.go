@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -129,6 +130,11 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	status.DamagedRanges, status.QuarantinedReplicas = uint32(replicas.DamagedRanges), uint32(replicas.QuarantinedReplicas)
 	status.UnregisteredReplicas = uint32(replicas.UnregisteredReplicas)
 	status.BlockedReplicas, status.RestoringDocuments = uint32(census.BlockedReplicas), uint32(census.RestoringDocuments)
+	const maxListedDocumentCount = 10
+	unregisteredKeys := m.Engine.ListUnregisteredKeys()
+	for _, key := range unregisteredKeys[:min(len(unregisteredKeys), maxListedDocumentCount)] {
+		status.UnregisteredDocuments = append(status.UnregisteredDocuments, location.DocumentID(key))
+	}
 	status.Sessions = uint32(m.Sessions.SessionCount())
 	status.EditsPerSecond = m.activity.edits.computeRate(now)
 	status.MovesPerMinute = float32(m.activity.moves.countEvents(now))

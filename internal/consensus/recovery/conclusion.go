@@ -73,9 +73,7 @@ func (s *survey) readHomeShard() {
 	s.phase = phaseReadingHome
 	s.homeReadCount++
 	readNumber := s.homeReadCount
-	known := location.NewKnownConfiguration(s.key, s.newest.Configuration)
-	known.LacksQuorum = s.hasLostQuorum()
-	s.homeReader.readRecord(known, func(record *wire.Record, failure *wire.Error) {
+	s.homeReader.readRecord(location.NewKnownConfiguration(s.key, s.newest.Configuration), func(record *wire.Record, failure *wire.Error) {
 		switch {
 		case s.phase != phaseReadingHome || s.homeReadCount != readNumber:
 		case failure != nil:

@@ -104,13 +104,9 @@ func (h *homeReader) sendBatch(batch *homeBatch) {
 	}
 	delete(h.unsent, batch.shardKey)
 	h.handler.ReadHomeShardBatch(batch.items, func(records []*wire.KeyedRecord, failure *wire.Error) {
-		if failure == nil && len(records) != len(batch.items) {
-			failure = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-				"home shard %q returned %d records for %d keys", batch.shardKey, len(records), len(batch.items))
-		}
 		h.failures[batch.shardKey] = failure
 		for index, done := range batch.callbacks {
-			if failure != nil && (len(records) != len(batch.items) || records[index].IsReregistered) {
+			if failure != nil {
 				done(nil, failure)
 			} else {
 				done(records[index].Record, nil)

@@ -36,7 +36,6 @@ type Handler interface {
 	// ReadHomeShard reads the record of key from its home shard, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
 	// ReadHomeShardBatch is ReadHomeShard for documents of one home shard, as wire.ShardBatchRead describes.
-	// An error beside the records applies only to those with IsReregistered.
 	ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error))
 	// DescribeDelay returns why this node's requests for key get no answer, or nil if that is unknown.
 	DescribeDelay(key string) *wire.Error

@@ -93,7 +93,7 @@ func (a *applier) adoptConfiguration() {
 	a.configuredAt = r.engine.getTime()
 	r.endpoints.updateMembers(r.engine.links, r.Configuration())
 	r.endpoints = append(r.inlineEndpoints[:0], r.endpoints...)
-	// A deletion may raise the generation, but the edits that commit with it are acknowledged in their own history.
+	// A deletion by release 0.3.0 may have raised the generation, but the edits that commit with it are acknowledged in their own history.
 	if !r.Configuration().Deleted || r.historyID == 0 {
 		r.historyID, r.generation = location.GetHistoryID(r.Configuration()), r.Configuration().Generation
 	}

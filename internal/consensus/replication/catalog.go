@@ -36,8 +36,9 @@ func (e *Engine) FindRecord(key string) *wire.Record {
 // UpdateForwardingPointer replaces the forwarding pointer of key, if there is one and it is older.
 func (e *Engine) UpdateForwardingPointer(key string, record *wire.Record) {
 	// A pointer to a deleted document tells replicas to erase it, which only a Removal may start.
-	if pointer := e.readForwardingPointer(key); pointer != nil && location.IsNewer(record, pointer) && !record.Configuration.Deleted {
-		e.replaceForwardingPointer(key, pointer, record)
+	if pointer := e.readForwardingPointer(key); pointer != nil && location.IsNewer(record, pointer) && !record.Configuration.Deleted &&
+		!location.IsUnregistered(pointer.Configuration, record) {
+		e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
 	}
 }
 

@@ -119,7 +119,7 @@ func getFoundingTerm(key string, record *wire.Record) uint64 {
 // isKeyOccupied reports whether a replica or a forwarding pointer of key forbids this node's replica
 // of the new group with record. A pointer to an earlier generation does not.
 func (e *Engine) isKeyOccupied(key string, record *wire.Record) bool {
-	if e.FindState(key) != nil || e.unregistered.findState(key, record.Configuration.GroupId) != nil ||
+	if e.FindState(key) != nil || e.unregistered.hasHistory(key, record.Configuration) ||
 		e.quarantine.forbidsReplica(key, record.Configuration.GroupId, e.findOwnMember(record).ReplicaId) {
 		return true
 	}

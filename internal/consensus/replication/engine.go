@@ -66,10 +66,11 @@ type Handler interface {
 	HandleUnload(key string, state *wire.ReplicaState)
 	// ReadHomeShard reads the registered record of key, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
-	// RegisterSuspendedGroup is ReadHomeShard, but first registers record, which may be nil, in place of an older group's tombstone.
-	RegisterSuspendedGroup(key string, record *wire.Record, done func(*wire.Record, *wire.Error))
-	// MayHaveServedAfter reports whether the node's replica of key may have served after a revival of its home shard that followed other.
-	MayHaveServedAfter(key string, other *wire.Configuration, activeBootID uint64) bool
+	// RequestComparison soon passes the registered record of a document to ApplyRegistration. It returns at once.
+	RequestComparison(key string)
+	// HasRevivedHomeShard and IsVoid give the fields of location.Evidence for key.
+	HasRevivedHomeShard(key string) bool
+	IsVoid(key string) bool
 }
 
 // Statistics counts a node's replicas and elections.
@@ -79,7 +80,7 @@ type Statistics struct {
 	DamagedRanges int
 	// QuarantinedReplicas have damaged data and await their repair. They are not among StoredReplicas.
 	QuarantinedReplicas int
-	// UnregisteredReplicas belong to groups that their home shards have refused. They are not among StoredReplicas either.
+	// UnregisteredReplicas are set aside, because their home shards do not register their histories. They are not among StoredReplicas either.
 	UnregisteredReplicas int
 	Elections            uint64
 }

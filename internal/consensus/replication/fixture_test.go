@@ -48,6 +48,8 @@ func (*fixtureHost) HandleOwnershipStop(*Replica)                {}
 func (*fixtureHost) HandleOwnerChange(*Replica)                  {}
 func (*fixtureHost) HandleRecord(string, *wire.Record)           {}
 func (*fixtureHost) HandleUnload(string, *wire.ReplicaState)     {}
+func (*fixtureHost) HasRevivedHomeShard(string) bool             { return false }
+func (*fixtureHost) IsVoid(string) bool                          { return false }
 func (*fixtureHost) Apply(*wire.Entry)                           {}
 func (h *fixtureHost) NotifyApplied()                            { h.onApplied() }
 func (*fixtureHost) Checkpoint()                                 {}

@@ -158,7 +158,11 @@ func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
 	replica := engine.Load(key)
 	if err := i.checkInstall(replica, header); err != nil {
 		i.Discard()
-		engine.resolveGroupConflict(key, header.Record)
+		// The next transfer succeeds if the home shard has its history, and not the one that this node knows.
+		if known := engine.FindRecord(key); known != nil && !location.IsShardKey(key) &&
+			!location.IsSameHistory(known.Configuration, header.Record.Configuration) {
+			engine.handler.RequestComparison(key)
+		}
 		return err
 	}
 	if replica != nil && (applied.Index <= replica.log.Applied().Index || replica.log.HasUnapplied(applied)) {
@@ -180,15 +184,14 @@ func (i *Import) checkInstall(replica *Replica, header *wire.TransferHeader) err
 	if i.isDamaged() || e.quarantine.forbidsReplica(key, configuration.GroupId, header.ReplicaId) {
 		return errors.New("the replica or the transferred state is damaged")
 	}
-	if e.unregistered.findState(key, configuration.GroupId) != nil {
-		return errors.New("the home shard has registered another group for the key")
+	if e.unregistered.hasHistory(key, configuration) || e.handler.IsVoid(key) {
+		return errors.New("the node has not compared the key with its revived home shard")
 	}
 	if replica == nil {
-		for _, pointer := range []*wire.Record{e.readForwardingPointer(key), e.readDisplacedPointer(key, configuration.GroupId)} {
-			if known := pointer.GetConfiguration(); known.GetGeneration() > configuration.Generation ||
-				known.GetGeneration() == configuration.Generation && (known.GetDeleted() || location.IsRemoved(known, header.ReplicaId)) {
-				return errors.New("the replica was removed")
-			}
+		if known := e.readForwardingPointer(key).GetConfiguration(); known.GetGeneration() > configuration.Generation ||
+			known != nil && known.Generation == configuration.Generation &&
+				(known.GroupId != configuration.GroupId || known.Deleted || location.IsRemoved(known, header.ReplicaId)) {
+			return errors.New("the replica was removed")
 		}
 		if location.FindMember(configuration, header.ReplicaId).GetBootId() != e.env.BootID {
 			return errors.New("the replica was allocated for another boot")

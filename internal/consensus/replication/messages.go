@@ -21,9 +21,6 @@ type envelope interface {
 func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *Replica {
 	replica := e.LoadGroup(key, message.GetGroupId())
 	record := e.FindRecord(key)
-	if record != nil && record.Configuration.GroupId != message.GetGroupId() {
-		record = e.readDisplacedPointer(key, message.GetGroupId())
-	}
 	if configuration := record.GetConfiguration(); configuration.GetGroupId() == message.GetGroupId() &&
 		(location.IsRemoved(configuration, message.GetFrom()) || replica == nil && configuration.Deleted) {
 		// A deleted record erases replicas, which must wait for the home shard (I6). Only a

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 )
@@ -85,8 +86,9 @@ func (e *Engine) QuarantineIfForgotten(key string, record *wire.Record) {
 			continue
 		}
 		forgotten := &wire.ReplicaState{ReplicaId: member.ReplicaId, Record: record}
+		verdict := location.JudgeReplica(configuration, member.ReplicaId, e.newEvidence(key, e.FindRecord(key), location.SourcePeer))
 		_, isDormant := e.env.Disk.Get(makeDormantKey(key, configuration.GroupId))
-		if isDormant || e.FindState(key).GetReplicaId() == member.ReplicaId || excludesReplica(e.FindRecord(key).GetConfiguration(), forgotten) ||
+		if isDormant || e.FindState(key).GetReplicaId() == member.ReplicaId || verdict == location.VerdictErase ||
 			e.quarantine.forbidsReplica(key, configuration.GroupId, member.ReplicaId) {
 			continue
 		}

@@ -134,10 +134,13 @@ func (q *quarantine) reportBatch(keys []string) {
 }
 
 // releaseReplicas deletes the quarantined replicas of key that the committed record excludes.
-func (q *quarantine) releaseReplicas(key string, record *wire.Record) {
+func (q *quarantine) releaseReplicas(key string, record *wire.Record, evidence location.Evidence) {
 	e := q.engine
 	remaining := slices.DeleteFunc(q.states[key], func(state *wire.ReplicaState) bool {
-		if !e.permitsErasure(key, record.GetConfiguration(), state, e.getLastActiveBootID(state)) {
+		if verdict := location.JudgeReplica(state.Record.Configuration, state.ReplicaId, evidence); verdict != location.VerdictErase {
+			if verdict == location.VerdictConflict && evidence.Source == location.SourcePeer {
+				e.handler.RequestComparison(key)
+			}
 			return false
 		}
 		// From now on the pointer, or a later replica, keeps a late transfer from creating this one again.

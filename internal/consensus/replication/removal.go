@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/disk"
@@ -34,24 +33,66 @@ func (e *Engine) announceRemoval(key string, record *wire.Record, member *wire.M
 	attempt()
 }
 
-// HandleRemoval replaces the replica of key with a forwarding pointer, if the committed record
-// excludes it, marks the document as deleted, or has replaced its group. It reports whether it did.
+// HandleRemoval applies a committed record of key that any node may have sent. It replaces the replica with a forwarding
+// pointer if record excludes it, marks the document as deleted, or has replaced its history, and reports whether it did.
 // record also replaces a forwarding pointer of an earlier generation, even one to a deleted document.
 func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
-	configuration := record.GetConfiguration()
-	e.StartDormant(key, configuration.GetGroupId())
-	e.quarantine.releaseReplicas(key, record)
-	e.unregistered.eraseExcluded(key, record)
-	state := e.FindState(key)
+	e.StartDormant(key, record.GetConfiguration().GetGroupId())
+	verdict := e.applyEvidence(key, record, location.SourcePeer)
+	if verdict == location.VerdictConflict {
+		e.handler.RequestComparison(key)
+	}
+	if pointer := e.findPointer(key); pointer != nil && record.GetConfiguration().GetGeneration() > pointer.Configuration.Generation {
+		e.storePointer(key, record)
+	}
+	return verdict == location.VerdictErase
+}
+
+// ApplyRegistration applies the result of a read of the home shard, which is nil for a free key. known is the configuration
+// of FindRecord before the read. It is HandleRemoval, but sets a replica aside that conflicts with registered.
+func (e *Engine) ApplyRegistration(key string, known *wire.Configuration, registered *wire.Record, source location.Source) {
+	if !location.IsSameHistory(known, e.FindRecord(key).GetConfiguration()) {
+		e.handler.RequestComparison(key) // The present history may have been registered after the read.
+		return
+	}
+	if e.applyEvidence(key, registered, source) == location.VerdictConflict {
+		e.unregistered.setAside(key, e.FindState(key))
+		e.unregistered.applyEvidence(key, e.newEvidence(key, registered, source))
+	}
+	// A pointer of another history would mislead routers, and refuse the replicas of the registered one.
+	pointer := e.findPointer(key).GetConfiguration()
+	switch {
+	case pointer == nil || location.IsSameHistory(pointer, registered.GetConfiguration()) ||
+		location.JudgeReplica(pointer, 0, e.newEvidence(key, registered, source)) == location.VerdictKeep:
+	case registered == nil:
+		e.env.Disk.Delete(disk.TableForwarding.Key(key))
+	default:
+		e.storePointer(key, registered)
+	}
+}
+
+func (e *Engine) newEvidence(key string, record *wire.Record, source location.Source) location.Evidence {
+	return location.Evidence{
+		Configuration: record.GetConfiguration(), Source: source,
+		IsRevived: e.handler.HasRevivedHomeShard(key), IsVoid: e.handler.IsVoid(key),
+	}
+}
+
+// applyEvidence erases everything of key that record makes obsolete, and returns the verdict on the replica in the catalog.
+func (e *Engine) applyEvidence(key string, record *wire.Record, source location.Source) location.Verdict {
+	evidence, configuration := e.newEvidence(key, record, source), record.GetConfiguration()
+	e.quarantine.releaseReplicas(key, record, evidence)
+	e.unregistered.applyEvidence(key, evidence)
 	if configuration.GetDeleted() {
 		e.DiscardCopy(key)
 		e.eraseReleasedStorage(key)
 	}
+	state := e.FindState(key)
 	if state == nil {
-		e.replaceSupersededPointer(key, record)
+		return location.VerdictKeep
 	}
-	if state == nil || !e.permitsErasure(key, configuration, state, state.RecoveredBootId) {
-		return false
+	if verdict := location.JudgeReplica(state.Record.Configuration, state.ReplicaId, evidence); verdict != location.VerdictErase {
+		return verdict
 	}
 	if configuration.Deleted && configuration.GroupId == state.Record.Configuration.GroupId {
 		e.eraseAtFormerHolders(key, record, storageID(state.StorageId))
@@ -61,35 +102,18 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
 	e.retainOrRelease(key, state, replica, configuration)
 	e.handler.HandleRecord(key, record)
-	return true
+	return location.VerdictErase
 }
 
-func (e *Engine) replaceSupersededPointer(key string, record *wire.Record) {
-	if pointer := e.readForwardingPointer(key); pointer != nil && record.GetConfiguration().GetGeneration() > pointer.Configuration.Generation {
-		e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
-		e.handler.HandleRecord(key, record)
+// findPointer returns the forwarding pointer of key, or nil if there is none or the node has a replica.
+func (e *Engine) findPointer(key string) *wire.Record {
+	if e.FindState(key) != nil {
+		return nil
 	}
+	return e.readForwardingPointer(key)
 }
 
-// permitsErasure reports whether the committed configuration proves that the replica with state is obsolete. The higher generation
-// of another group does not, if a revival of the home shard may have lost that group and the replica may have served since.
-// activeBootID is the last boot in which the replica may have served, or 0 for an unknown earlier one.
-func (e *Engine) permitsErasure(key string, configuration *wire.Configuration, state *wire.ReplicaState, activeBootID uint64) bool {
-	own := state.Record.Configuration
-	return excludesReplica(configuration, state) && (configuration.GroupId == own.GroupId || location.HasReplacedGroup(configuration, own) ||
-		!e.handler.MayHaveServedAfter(key, configuration, activeBootID))
-}
-
-// getLastActiveBootID returns the last boot in which the unregistered or quarantined replica with state may have served.
-// A reinstatement or damage in the catalog discards RecoveredBootId, which may have been that of this boot.
-func (e *Engine) getLastActiveBootID(state *wire.ReplicaState) uint64 {
-	return cmp.Or(state.RecoveredBootId, e.env.BootID)
-}
-
-// excludesReplica is false for a configuration of an earlier generation, whose deletion or removal a revival has superseded.
-func excludesReplica(configuration *wire.Configuration, state *wire.ReplicaState) bool {
-	if own := state.Record.Configuration; own.GroupId != configuration.GetGroupId() || configuration.Generation < own.Generation {
-		return configuration.GetGeneration() > own.Generation
-	}
-	return configuration.Deleted || location.IsRemoved(configuration, state.ReplicaId)
+func (e *Engine) storePointer(key string, record *wire.Record) {
+	e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
+	e.handler.HandleRecord(key, record)
 }

@@ -89,9 +89,6 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	if state == nil {
 		record = e.readForwardingPointer(query.Key)
 	}
-	if record != nil && record.Configuration.GroupId != query.GroupId {
-		state, record = nil, e.readDisplacedPointer(query.Key, query.GroupId)
-	}
 	configuration := record.GetConfiguration()
 	switch {
 	case configuration.GetGroupId() != query.GroupId:

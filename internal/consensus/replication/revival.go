@@ -27,7 +27,7 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 			r.StateMachine().Apply(entry)
 		}
 	}
-	next.Generation = request.Generation
+	next.Generation, next.Lineage, next.MinDocumentGeneration = request.Generation, request.Lineage, request.MinDocumentGeneration
 	next.Term = request.Term
 	next.Index = r.log.Last().Index
 	next.NextReplicaId = request.NextReplicaId

@@ -31,7 +31,7 @@ const (
 	// TableQuarantined maps a storage ID and a group key to the ReplicaState of a replica with damaged data.
 	// Without it, a node cannot tell which of its data it must keep.
 	TableQuarantined Table = 'Q'
-	// TableUnregistered is TableQuarantined for a replica whose home shard has registered another group.
+	// TableUnregistered is TableQuarantined for a replica whose home shard does not register its history.
 	TableUnregistered Table = 'U'
 	// TableClusterEntry maps the key of a wire.ClusterEntry to that entry.
 	TableClusterEntry Table = 'c'
@@ -39,7 +39,7 @@ const (
 	TableDormant Table = 'd'
 	// TableForwarding maps a group key to its forwarding pointer, a wire.Record.
 	TableForwarding Table = 'f'
-	// TableDisplacedPointer maps a group key and a group ID to the forwarding pointer that another group of its generation has replaced.
+	// TableDisplacedPointer is reserved. Release 0.3.0 kept forwarding pointers of unregistered groups in it, which are only hints.
 	TableDisplacedPointer Table = 'g'
 	// TableReleasedStorage maps a document's key to the 8-byte storage IDs of its deleted, unerased copies.
 	TableReleasedStorage Table = 'x'

@@ -9,7 +9,6 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/operations"
 )
@@ -120,7 +119,7 @@ func TestRemovalWaitsForDormantReplicas(t *testing.T) {
 		record := location.NewRecord(1, []*wire.Member{{Node: node.Self, BootId: node.Environment().BootID}})
 		require.NoError(t, getFabric(node).Engine().Prepare(&wire.KeyedRecord{Key: location.DocumentKey(documentID), Record: record}))
 	})
-	require.ErrorContains(t, c.removeTarget(target, operations.RemoveDrained), "has reported 1 replicas")
+	require.ErrorContains(t, c.removeTarget(target, operations.RemoveDrained), "has 1 replicas that it has set aside")
 }
 
 func TestDrainingFlagOfDiskFormat2BecomesAClusterEntry(t *testing.T) {
@@ -137,14 +136,14 @@ func TestDrainingFlagOfDiskFormat2BecomesAClusterEntry(t *testing.T) {
 
 func TestNodeWithAnUnregisteredReplicaIsNotDrained(t *testing.T) {
 	c, older, newer := missTwoCreations(t)
-	older.mountDisks(3)
+	older.restoreDocument()
 	newer.mountDisks(3)
 	c.RunFor(time.Minute)
 	node := c.listUnregisteredHolders()[0]
 	target := &wire.Target{Site: node.Self.Site, Node: node.Self.Name}
 	require.NoError(t, c.setDraining(target, true))
 	require.True(t, c.RunUntil(time.Minute, func() bool { return getFabric(node).Statistics().Replication.StoredReplicas == 0 }))
-	require.ErrorContains(t, c.removeTarget(target, operations.RemoveDrained), "has reported 1 replicas")
+	require.ErrorContains(t, c.removeTarget(target, operations.RemoveDrained), "has 1 replicas that it has set aside")
 
 	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
 	c.RunFor(time.Minute)
@@ -152,14 +151,16 @@ func TestNodeWithAnUnregisteredReplicaIsNotDrained(t *testing.T) {
 }
 
 // journal/bugs/unregistered-replica-blocks-drain.md
-func TestDrainMovesAnUnregisteredReplica(t *testing.T) {
+func TestDrainEndsOnceAnUnregisteredReplicaIsSalvaged(t *testing.T) {
 	c, older, newer := missTwoCreations(t)
-	older.mountDisks(3)
+	older.restoreDocument()
 	newer.mountDisks(3)
 	node := c.listUnregisteredHolders()[0]
 	target := &wire.Target{Site: node.Self.Site, Node: node.Self.Name}
 	require.NoError(t, c.setDraining(target, true))
 	c.RunFor(2 * time.Minute)
 	require.Len(t, c.listUnregisteredHolders(), 3)
-	knownbug.ExpectFailure(t, c.removeTarget(target, operations.RemoveDrained))
+	require.ErrorContains(t, c.removeTarget(target, operations.RemoveDrained), "bivane salvage")
+	require.Equal(t, []string{"new"}, c.salvageEdits())
+	require.NoError(t, c.removeTarget(target, operations.RemoveDrained))
 }

@@ -1,7 +1,6 @@
 package fabric_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -68,11 +66,14 @@ func TestTombstoneOfAnEqualGenerationDoesNotHideTheRegisteredDocument(t *testing
 func TestTombstoneOfAnEqualGenerationDoesNotBlockAMove(t *testing.T) {
 	c := recreateWithEqualGeneration(t, true)
 	c.requireEditsAtAllNodes("new")
-	index := slices.IndexFunc(c.Nodes(), func(node *world.Node) bool {
-		return getFabric(node).Engine().FindRecord(location.DocumentKey(documentID)).GetConfiguration().GetDeleted()
-	})
-	require.NotEqual(t, -1, index, "no node has the tombstone")
-	target := c.Nodes()[index]
+	// A disk that has reported under release 0.3.0 is not void, and so still has its tombstone.
+	key, target := location.DocumentKey(documentID), c.getSiteNodes(c.listAreasWithoutShard()[0])[0]
+	tombstone := c.listHomeShard()[0].Record.CloneVT()
+	tombstone.Configuration.GroupId++
+	tombstone.Configuration.Deleted = true
+	for _, node := range c.getSiteNodes(c.GetSiteIndex(target)) {
+		node.Do(func() { node.Environment().Disk.Set(disk.TableForwarding.Key(key), disk.Encode(tombstone)) })
+	}
 	var failure *wire.Error
 	for range 10 {
 		if failure = c.moveToNode(target); failure == nil {
@@ -80,7 +81,7 @@ func TestTombstoneOfAnEqualGenerationDoesNotBlockAMove(t *testing.T) {
 		}
 	}
 	require.Nil(t, failure, "the move to site %q fails", target.Self.Site)
-	require.Contains(t, listNames(c.listHolders()), target.Self.Name)
+	require.Equal(t, target.Self.Site, location.Owner(c.locateRecord(0)).Site)
 	c.requireEditsAtAllNodes("new")
 	c.restartAllNodes()
 	c.requireEditsAtAllNodes("new")
@@ -120,17 +121,8 @@ func TestOlderDocumentOfAnEqualGenerationDoesNotEraseItsUnregisteredSuccessor(t 
 	newer := c.missCreation(areas[1], "new")
 	mountOlderDisks()
 	newer.mountDisks(3)
-	require.ElementsMatch(t, listNames(newer.nodes), listNames(c.listUnregisteredHolders()))
-
-	// The kept replicas have their edits, which they serve once the home shard has their group.
-	older, node := c.listHomeShard()[0], newer.nodes[0]
-	c.detachDisks(c.listHolders())
-	node.Do(func() {
-		group := &wire.KeyedRecord{Key: older.Key, Record: getFabric(node).Engine().FindUnregistered(older.Key)}
-		getFabric(node).Maintenance().Directory.ReplaceRegistration(group, older.Record, func(*wire.Record, *wire.Error) {})
-	})
-	c.RunFor(time.Minute)
-	c.requireEditsAtAllNodes("new")
+	require.Len(t, c.listUnregisteredHolders(), 6)
+	require.ElementsMatch(t, [][]string{{"new"}, {"old"}}, [][]string{c.salvageEdits(), c.salvageEdits()})
 }
 
 // recreateAfterMissedDeletion is recreateWithEqualGeneration with a deleted first document, whose disks stay detached.
@@ -174,7 +166,7 @@ func TestReplicaThatMissedADeletionDoesNotBlockAMove(t *testing.T) {
 	c.requireEditsAtAllNodes("new")
 }
 
-func TestDisplacedTombstoneErasesAReplicaThatMissedTheDeletion(t *testing.T) {
+func TestReplicaThatMissedTheDeletionOfAnUnregisteredGroupLeavesTheCatalog(t *testing.T) {
 	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
 	holders, liveImage, mountTombstoneDisks := c.recreateAfterMissedDeletion()
 	mountTombstoneDisks()
@@ -342,9 +334,5 @@ func TestDeletionErasesKeptReplicasInAShardThatTheFirstReleaseRevived(t *testing
 func TestDeletionBeforeTheUpgradeErasesKeptReplicas(t *testing.T) {
 	c := recreateAfterFirstReleaseRevival(t, true)
 	c.requireDeletedAtAllNodes()
-	var symptom error
-	if holders := c.listUnregisteredHolders(); len(holders) > 0 {
-		symptom = fmt.Errorf("nodes %v keep replicas of a deleted ID", listNames(holders))
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.Empty(t, listNames(c.listUnregisteredHolders()))
 }

@@ -136,7 +136,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.sessions = session.NewManager(env, f.links, f.overlay, f.router, handler)
 	f.placer = placement.New(env, f.links, f.overlay, f.migrator, f.sessions, config.Placement, config.ReplicaCount)
 	f.spiller = spill.New(env, f.overlay, handler)
-	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers)
+	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers, f.membership.IsLost)
 	f.names = &naming.Generator{Env: env, Overlay: f.overlay, Engine: f.engine, PrepareRoute: f.sessions.PrepareRoute}
 	f.upgrade = &upgrade.Barrier{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory, Recovery: f.recovery,
@@ -163,7 +163,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	}
 	f.initializer.Resume()
 	f.directory.FindForgottenReplicas(config.InitialShards)
-	f.maintenance.FollowShardRevivals()
+	f.directory.FollowRevivals(f.recovery.ResumeSurveys)
 	return f
 }
 

@@ -27,6 +27,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.sessions.HandlePresenceUpdate(from, message.Key, body.PresenceUpdate)
 	case *wire.Message_Revive:
 		w.maintenance.HandleRevive(from, message)
+	case *wire.Message_Salvage:
+		w.maintenance.HandleSalvage(from, message)
 	case *wire.Message_Signal:
 		w.engine.HandleSignal(from, message.Key, body.Signal)
 	case *wire.Message_Removal:

@@ -32,6 +32,12 @@ func (m missedDisks) mountDisks(diskCount int) {
 	m.cluster.RunFor(time.Minute)
 }
 
+// restoreDocument mounts all the disks, which are void, and then salvages and restores their document.
+func (m missedDisks) restoreDocument() {
+	m.mountDisks(len(m.nodes))
+	m.cluster.salvageAndRestore()
+}
+
 func (c *cluster) syncDisks(nodes []*world.Node) {
 	for _, node := range nodes {
 		// The erasure of a replica waits for no sync, so a crash would undo it.
@@ -191,8 +197,8 @@ func TestMissedDeletionDoesNotBlockALaterMissedCreation(t *testing.T) {
 	})
 	newer := c.missCreation(areas[1], "new")
 	older.mountDisks(1)
-	require.True(t, c.listHomeShard()[0].Record.Configuration.Deleted)
-	newer.mountDisks(3)
+	require.Empty(t, c.listHomeShard(), "a void disk registers nothing")
+	newer.restoreDocument()
 	require.False(t, c.listHomeShard()[0].Record.Configuration.Deleted, "a backup copies what the shard lists")
 	c.requireEditsAtAllNodes("new")
 	c.requireDeletionIsFinal(areas[1])
@@ -208,17 +214,18 @@ func missTwoCreations(t *testing.T) (c *cluster, older, newer missedDisks) {
 
 func TestMissedCreationDoesNotUndoADeletionSinceTheRevival(t *testing.T) {
 	c, older, newer := missTwoCreations(t)
-	older.mountDisks(3)
+	older.restoreDocument()
 	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
 	c.RunFor(time.Second)
 	newer.mountDisks(3)
 	c.requireDeletedAtAllNodes()
+	require.Empty(t, listNames(c.listUnregisteredHolders()))
 }
 
 func TestEditThatCommitsWithADeletionAfterAShardRevivalKeepsItsHistoryID(t *testing.T) {
 	c := startClusterForShardLoss(t)
 	siteIndex := c.listAreasWithoutShard()[0]
-	c.missCreation(siteIndex, "a").mountDisks(3)
+	c.missCreation(siteIndex, "a").restoreDocument()
 	expected := c.appendEdits(siteIndex, 2, "b")[0].HistoryId
 	ownerName := location.Owner(c.locateRecord(siteIndex)).Name
 	owner := c.Nodes()[slices.Index(listNames(c.Nodes()), ownerName)]
@@ -237,64 +244,43 @@ func TestEditThatCommitsWithADeletionAfterAShardRevivalKeepsItsHistoryID(t *test
 	require.Equal(t, expected, appended.Acks[0].HistoryId)
 }
 
-// confirmRegistration keeps a newer group from replacing the registered one, as an interrupted revival of the document does.
-func (c *cluster) confirmRegistration() {
-	registered, node, isConfirmed := c.listHomeShard()[0], c.getOperatorNode(), false
-	node.Do(func() {
-		getFabric(node).Maintenance().Directory.ConfirmRegistration(registered.Key, registered.Record,
-			func(_ *wire.Record, failure *wire.Error) { isConfirmed = failure == nil })
-	})
-	require.True(c.t, c.RunUntil(time.Minute, func() bool { return isConfirmed }))
-}
-
-func TestReturnedQuorumReplacesALoneReplicaOfAnOlderDocument(t *testing.T) {
+func TestSalvagePrefersTheNewerOfTwoMissedDocuments(t *testing.T) {
 	c, older, newer := missTwoCreations(t)
 	older.mountDisks(1)
-	newer.mountDisks(3)
+	newer.restoreDocument()
 	c.requireEditsAtAllNodes("new")
+	require.Equal(t, []string{"old"}, c.salvageEdits())
 }
 
 func TestRevivalOfAnOlderDocumentDoesNotEraseItsUnregisteredSuccessor(t *testing.T) {
 	c, older, newer := missTwoCreations(t)
-	key, siteIndex := location.DocumentKey(documentID), c.GetSiteIndex(newer.nodes[0])
-	older.mountDisks(1)
-	c.confirmRegistration()
+	older.restoreDocument()
 	newer.mountDisks(3)
-	require.Contains(t, c.inspectGroup(key, true).Reason, "an older document with this ID")
-
-	c.detachDisks(older.nodes[:1])
-	c.restartAllNodes()
-	require.Equal(t, wire.Condition_CONDITION_REVIVABLE, c.inspectGroup(key, false).Condition)
-	require.Zero(t, c.listHomeShard()[0].Record.Configuration.Generation)
-	diagnosis := c.inspectGroup(key, true)
-	require.Equal(t, wire.Condition_CONDITION_INTACT, diagnosis.Condition, diagnosis.Reason)
-	require.Equal(t, c.locateRecord(siteIndex).Configuration.GroupId, c.listHomeShard()[0].Record.Configuration.GroupId)
-	c.requireEditsAtAllNodes("new")
+	lost := c.listHolders()[1:]
+	c.detachDisks(lost)
+	c.declareNodesLost(lost)
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
+	c.RunFor(time.Minute)
+	c.requireEditsAtAllNodes("old")
+	require.ElementsMatch(t, listNames(newer.nodes), listNames(c.listUnregisteredHolders()))
+	require.Equal(t, []string{"new"}, c.salvageEdits())
 }
 
-// The home shard cannot tell whether the registered group has acknowledged edits since the revival.
 func TestDocumentsThatTwoRevivalsMissedHaveOneOwner(t *testing.T) {
 	c, older, newer := missTwoCreations(t)
-	older.mountDisks(3)
+	older.restoreDocument()
 	historyID := c.appendEdits(0, 2, "acknowledged")[0].HistoryId
 	newer.mountDisks(3)
 	c.restartAllNodes()
 	c.RunFor(time.Minute)
 	require.Equal(t, historyID, location.GetHistoryID(c.listHomeShard()[0].Record.Configuration))
-	require.Subset(t, listNames(c.listHolders()), listNames(older.nodes))
+	require.Len(t, c.listHolders(), 3)
 	c.requireEditsAtAllNodes("old", "acknowledged")
 	require.ElementsMatch(t, listNames(newer.nodes), listNames(c.listUnregisteredHolders()))
 
-	// The operator chooses the newer document. The other nodes keep their routes to the older one.
-	holders := c.listHolders()
-	c.detachDisks(holders)
-	for _, node := range holders {
-		node.Start()
-	}
-	c.RunFor(time.Minute)
-	require.Equal(t, wire.Condition_CONDITION_INTACT, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
-	c.requireEditsAtAllNodes("new")
+	require.Equal(t, []string{"new"}, c.salvageEdits())
 	require.Empty(t, listNames(c.listUnregisteredHolders()))
+	c.requireEditsAtAllNodes("old", "acknowledged")
 }
 
 func TestPointersOfAnUnregisteredGroupDoNotHideTheRegisteredDocument(t *testing.T) {
@@ -302,10 +288,10 @@ func TestPointersOfAnUnregisteredGroupDoNotHideTheRegisteredDocument(t *testing.
 		t.Run(fmt.Sprintf("isDeleted=%t", isDeleted), func(t *testing.T) {
 			c := startClusterForShardLoss(t)
 			areas := c.listAreasWithoutShard()
-			c.missCreation(areas[0], "old").mountDisks(3)
+			c.missCreation(areas[0], "old").restoreDocument()
 			pointer := c.listHomeShard()[0].CloneVT()
 			pointer.Record.Configuration.GroupId++
-			pointer.Record.Configuration.Generation, pointer.Record.Configuration.Deleted = 1000, isDeleted
+			pointer.Record.Configuration.Generation, pointer.Record.Configuration.Deleted = 2000, isDeleted
 			for index, member := range pointer.Record.Configuration.Members {
 				member.Node = c.getSiteNodes(areas[1] + index)[0].Self
 			}
@@ -344,17 +330,16 @@ func TestReturnedDocumentWaitsForTheNodesOfAServingOneWithItsID(t *testing.T) {
 	older.mountDisks(3)
 	require.Contains(t, c.submitAppend(areas[0], newAppend(2, "second")).Error.GetMessage(), "has not registered its documents")
 
-	c.confirmRegistration()
 	partition.Heal()
 	c.RunFor(time.Minute)
-	c.requireEditsAtAllNodes("old")
-	require.ElementsMatch(t, listNames(newerNodes), listNames(c.listUnregisteredHolders()))
-	require.Equal(t, wire.NewHistoryChange(1).Code, session.failure.GetCode())
+	c.requireEditsAtAllNodes("new")
+	require.ElementsMatch(t, listNames(older.nodes), listNames(c.listUnregisteredHolders()))
+	require.Nil(t, session.failure)
 }
 
 // reviveShardBesideServingDocument has a second revival miss the creation of a document that stays intact. Its nodes
-// are cut off until diskCount replicas of an older document with its ID have registered theirs.
-func (c *cluster) reviveShardBesideServingDocument(diskCount int) {
+// are cut off until diskCount disks with an older document of its ID have returned, which it returns.
+func (c *cluster) reviveShardBesideServingDocument(diskCount int) (returned []*world.Node) {
 	areas := c.listAreasWithoutShard()
 	older := c.missCreation(areas[0], "old")
 	rollBack := c.prepareShardRollback()
@@ -371,17 +356,18 @@ func (c *cluster) reviveShardBesideServingDocument(diskCount int) {
 		node.Crash()
 	}
 	older.mountDisks(diskCount)
-	require.Zero(c.t, c.listHomeShard()[0].Record.Configuration.Generation)
+	require.Empty(c.t, c.listHomeShard())
 	partition.Heal()
 	c.RunFor(time.Minute)
+	return older.nodes[:diskCount]
 }
 
 func TestStaleReplicasDoNotSuspendAServingDocument(t *testing.T) {
 	for _, diskCount := range []int{1, 3} {
 		t.Run(fmt.Sprintf("diskCount=%d", diskCount), func(t *testing.T) {
 			c := startClusterForShardLoss(t)
-			c.reviveShardBesideServingDocument(diskCount)
-			require.Empty(t, listNames(c.listUnregisteredHolders()))
+			returned := c.reviveShardBesideServingDocument(diskCount)
+			require.ElementsMatch(t, listNames(returned), listNames(c.listUnregisteredHolders()))
 			c.requireEditsAtAllNodes("new")
 			c.restartAllNodes()
 			c.requireEditsAtAllNodes("new")
@@ -404,18 +390,19 @@ func TestOlderTombstoneDoesNotHideASuspendedDocument(t *testing.T) {
 	newer := c.missCreation(areas[1], "new")
 	stale.mountDisks(1)
 	newer.mountDisks(1)
-	require.Len(t, c.listUnregisteredHolders(), 1)
+	require.Len(t, c.listUnregisteredHolders(), 2)
 	deleted.mountDisks(1)
-	require.False(t, c.listHomeShard()[0].Record.Configuration.Deleted)
-	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
+	require.Empty(t, c.listHomeShard())
+	c.salvageAndRestore()
 	c.requireEditsAtAllNodes("new")
 	c.requireDeletionIsFinal(areas[1])
+	require.Empty(t, listNames(c.listUnregisteredHolders()))
 }
 
 func TestReturnedNewerDocumentDoesNotEraseAServingOneAfterAThirdRevival(t *testing.T) {
 	c, older, newer := missTwoCreations(t)
 	siteIndex, rollBack := c.GetSiteIndex(older.nodes[0]), c.prepareShardRollback()
-	older.mountDisks(3)
+	older.restoreDocument()
 	c.appendEdits(siteIndex, 2, "second")
 	holders := c.listHolders()
 	partition := c.Block(func(from, to *world.Node) bool {

@@ -36,10 +36,13 @@ func (c *cluster) reviveShardWithoutDocumentDisks(siteIndex int) (mountOriginalD
 	return mountOriginalDisks
 }
 
-func TestDocumentWhoseDisksReturnAfterAShardRevivalIsRegisteredAgain(t *testing.T) {
+func TestDocumentWhoseDisksReturnAfterAShardRevivalIsSetAsideUntilItsSalvage(t *testing.T) {
 	c := startClusterForShardLoss(t)
 	areas := c.listAreasWithoutShard()
 	c.reviveShardWithoutDocumentDisks(areas[0])()
+	require.Empty(t, c.listHomeShard())
+	require.Len(t, c.listUnregisteredHolders(), 3)
+	c.salvageAndRestore()
 	require.Len(t, c.listHomeShard(), 1)
 	require.Equal(t, []string{"old"}, c.readEdits(areas[1], 0))
 }

@@ -71,7 +71,7 @@ func (w wiring) HandleOwnershipStart(replica *replication.Replica, previous *wir
 		replica.Pin()
 		w.repairer.HandleShardOwnership()
 		// Earlier releases did not announce a revival.
-		w.maintenance.AnnounceShardRevival(replica)
+		w.directory.AnnounceRevival(replica)
 	} else {
 		w.startDocumentOwnership(replica, cause, previousSite)
 	}

@@ -1,13 +1,13 @@
 package fabric
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/routing"
@@ -99,7 +99,7 @@ func (w wiring) serveShard(replica *replication.Replica, shard *directory.Shard,
 	}
 	switch operation := request.Operation.(type) {
 	case *wire.Request_ShardCommand:
-		shard.Write(operation.ShardCommand, reply)
+		shard.Write(w.directory.PrepareCommand(replica.Key(), operation.ShardCommand), reply)
 	case *wire.Request_ShardList:
 		shard.List(operation.ShardList.AfterKey, w.maintenance.IsListingIncomplete(replica.Key()), reply)
 	case *wire.Request_ShardRead:
@@ -161,7 +161,7 @@ func (w wiring) moveDocument(replica *replication.Replica, split *document.Split
 
 // preemptAndDelete abandons a move in progress, unless the deletion would be refused afterwards.
 func (w wiring) preemptAndDelete(replica *replication.Replica, requestID uint64, reply func(*wire.Response)) {
-	if _, failure := w.maintenance.GetDeletionGeneration(replica); failure != nil {
+	if w.directory.CheckOwnReport(replica.Key()) != nil {
 		w.deleteDocument(replica, requestID, reply)
 		return
 	}
@@ -173,14 +173,13 @@ func (w wiring) deleteDocument(replica *replication.Replica, requestID uint64, r
 		reply(replication.NewRedirect())
 		return
 	}
-	generation, failure := w.maintenance.GetDeletionGeneration(replica)
-	if failure != nil {
+	if failure := w.directory.CheckOwnReport(replica.Key()); failure != nil {
 		reply(&wire.Response{Error: failure})
 		return
 	}
 	replica.ProposeConfiguration(func(next *wire.Configuration) {
 		next.Deleted, next.RequestId = true, requestID
-		next.Generation = generation
+		next.Lineage = w.directory.ExtendLineage(replica.Key(), next)
 	}, func(isApplied bool) {
 		if isApplied {
 			reply(&wire.Response{})
@@ -193,7 +192,7 @@ func (w wiring) deleteDocument(replica *replication.Replica, requestID uint64, r
 // FindRegistered implements routing.Handler.
 func (w wiring) FindRegistered(key string) *wire.Record { return w.directory.FindRegistered(key) }
 
-// HasRevivedHomeShard implements routing.Handler.
+// HasRevivedHomeShard implements routing.Handler and replication.Handler.
 func (w wiring) HasRevivedHomeShard(key string) bool { return w.directory.HasRevivedHomeShard(key) }
 
 // PublishTombstone implements routing.Handler.
@@ -203,32 +202,21 @@ func (w wiring) PublishTombstone(key string, tombstone *wire.Record, done func(*
 
 // ReadHomeShard implements routing.Handler and recovery.Handler.
 func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) {
-	w.directory.ReadHomeShard(key, w.wrapRegistrationCallback(key, done))
-}
-
-// RegisterSuspendedGroup implements replication.Handler.
-func (w wiring) RegisterSuspendedGroup(key string, record *wire.Record, done func(*wire.Record, *wire.Error)) {
-	w.directory.RegisterSuspendedGroup(key, record, w.wrapRegistrationCallback(key, done))
-}
-
-// MayHaveServedAfter implements replication.Handler.
-func (w wiring) MayHaveServedAfter(key string, other *wire.Configuration, activeBootID uint64) bool {
-	return w.directory.MayHaveServedAfter(key, other, activeBootID)
-}
-
-func (w wiring) wrapRegistrationCallback(key string, done func(*wire.Record, *wire.Error)) func(*wire.Record, *wire.Error) {
-	return func(registered *wire.Record, failure *wire.Error) {
-		// The router must stop ignoring a group before the engine reinstates its replica.
+	w.directory.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {
 		w.router.LearnRegistration(key, nil, registered)
 		done(registered, failure)
-	}
+	})
 }
+
+// RequestComparison implements replication.Handler.
+func (w wiring) RequestComparison(key string) { w.directory.RequestComparison(key) }
+
+// IsVoid implements replication.Handler.
+func (w wiring) IsVoid(key string) bool { return w.directory.IsVoid(key) }
 
 // ReadHomeShardBatch implements recovery.Handler.
 func (w wiring) ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error)) {
-	w.directory.ReadHomeShardBatch(items, func(records []*wire.KeyedRecord, failure *wire.Error) {
-		done(records, cmp.Or(failure, w.maintenance.CheckReregisteredGroups(items[0].Key, records)))
-	})
+	w.directory.ReadHomeShardBatch(items, func() *wire.Error { return w.maintenance.CheckRecovery(location.HomeShardKey(items[0].Key)) }, done)
 }
 
 // DescribeDelay implements recovery.Handler.

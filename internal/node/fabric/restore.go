@@ -27,9 +27,14 @@ func (w wiring) startRestoredHistory(replica *replication.Replica, split *docume
 		w.migrator.AwaitMoveEnd(replica, func() { reply(replication.NewRedirect()) })
 		return
 	}
+	if failure := w.directory.CheckOwnReport(replica.Key()); failure != nil {
+		reply(&wire.Response{Error: failure})
+		return
+	}
 	split.ReserveForRestore()
 	replica.ProposeConfiguration(func(next *wire.Configuration) {
 		next.Generation++
+		next.Lineage = w.directory.ExtendLineage(replica.Key(), next)
 		next.CreatedByRestore = true
 	}, func(bool) {
 		w.sessions.ReleaseSites(replica.Key())

@@ -198,7 +198,7 @@ func TestRevivalWaitsForItsRepairWhileOtherRevivalsFinish(t *testing.T) {
 	require.Empty(t, diagnosis.Reason)
 }
 
-func TestInspectionFindsASuccessorFromAfterARevivalByTheFirstRelease(t *testing.T) {
+func TestSalvageFindsASuccessorFromAfterARevivalByTheFirstRelease(t *testing.T) {
 	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
 	areas, survivor, rollBack := c.listAreasWithoutShard(), c.listShardHolders(location.HomeShardKey(key))[0], c.prepareShardRollback()
 	c.appendEdits(areas[0], 1, "old")
@@ -214,10 +214,7 @@ func TestInspectionFindsASuccessorFromAfterARevivalByTheFirstRelease(t *testing.
 	mountOlderDisk()
 	c.RunFor(time.Minute)
 	newer.mountDisks(1)
-	require.Contains(t, c.inspectGroup(key, true).Reason, "an older document with this ID")
-
-	c.detachDisks(holders[:1])
-	c.restartAllNodes()
-	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+	require.Len(t, c.listUnregisteredHolders(), 2)
+	c.salvageAndRestore()
 	c.requireEditsAtAllNodes("new")
 }

@@ -82,7 +82,7 @@ func TestReturningMajorityOfARevivedHomeShardFormsNoSecondShard(t *testing.T) {
 	s.RunFor(2 * time.Second)
 	for _, node := range s.Nodes() {
 		if state := getFabric(node).Engine().FindState(s.key); state != nil {
-			require.EqualValues(t, 1, state.Record.Configuration.Generation, "the replica at node %q", node.Self.Name)
+			require.Len(t, state.Record.Configuration.Lineage, 1, "the replica at node %q", node.Self.Name)
 		}
 	}
 	s.appendEdits(s.GetSiteIndex(s.survivor), 1, "a")
@@ -107,5 +107,6 @@ func TestOriginalDisksThatReachOnlyEachOtherAcknowledgeNothingAfterARevival(t *t
 	heal()
 	s.RunFor(20 * time.Second)
 	s.requireEditsAtVoters("a")
+	require.Equal(t, []string{"other"}, s.salvageEdits())
 	knownbug.ExpectFailure(t, symptom)
 }

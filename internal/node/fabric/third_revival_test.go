@@ -1,7 +1,6 @@
 package fabric_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -44,7 +42,7 @@ func runWithMissedTombstoneOrRestore(t *testing.T, test func(t *testing.T, c *cl
 // reviveShardAThirdTime has the older document serve behind a partition, while a revival loses its registration and the newer disks return.
 func (c *cluster) reviveShardAThirdTime(older, newer missedDisks) (holders []*world.Node, healPartition func()) {
 	rollBack := c.prepareShardRollback()
-	older.mountDisks(3)
+	older.restoreDocument()
 	c.appendEdits(c.GetSiteIndex(older.nodes[0]), 2, "second")
 
 	holders = c.listHolders()
@@ -83,20 +81,14 @@ func TestReturnedTombstoneOrRestoreDoesNotEraseARestartedDocument(t *testing.T) 
 		}
 		healPartition()
 		c.RunFor(time.Minute)
-		require.Subset(t, listNames(append(c.listHolders(), c.listUnregisteredHolders()...)), listNames(holders))
-
-		var symptom error
-		response := c.submitRead(c.GetSiteIndex(holders[0]), 0)
-		if response.Error != nil || !slices.Equal([]string{"old", "second", "third"}, listContents(response.Page)) {
-			symptom = fmt.Errorf("the replicas are kept, but a read returns %v", response)
-		}
-		knownbug.ExpectFailure(t, symptom)
+		require.ElementsMatch(t, listNames(holders), listNames(c.listHolders()))
+		c.requireEditsAtAllNodes("old", "second", "third")
 	})
 }
 
 func TestReturnedTombstoneOrRestoreDoesNotReplaceARegisteredDocument(t *testing.T) {
 	runWithMissedTombstoneOrRestore(t, func(_ *testing.T, c *cluster, older, newer missedDisks) {
-		older.mountDisks(3)
+		older.restoreDocument()
 		c.appendEdits(0, 2, "second")
 		newer.mountDisks(3)
 		c.restartAllNodes()
@@ -148,7 +140,7 @@ func TestUnregisteredReplicaIsErasedAfterItsNodeMissedADeletionAndARevival(t *te
 	c := startClusterForShardLoss(t)
 	areas := c.listAreasWithoutShard()
 	older, newer := c.missCreation(areas[0], "old"), c.missCreation(areas[1], "new")
-	older.mountDisks(3)
+	older.restoreDocument()
 	newer.mountDisks(3)
 	node := c.listUnregisteredHolders()[0]
 	c.syncDisks([]*world.Node{node})
@@ -161,7 +153,7 @@ func TestUnregisteredReplicaIsErasedAfterItsNodeMissedADeletionAndARevival(t *te
 
 func TestQuarantinedReplicaIsErasedAfterItsNodeMissedADeletionAndARevival(t *testing.T) {
 	c, older, newer := missTwoCreations(t)
-	older.mountDisks(3)
+	older.restoreDocument()
 	newer.mountDisks(3)
 	node := c.listUnregisteredHolders()[0]
 	node.Disk.InjectDamage(disk.ReplicaData)
@@ -187,7 +179,8 @@ func TestUnregisteredReplicaThatHasServedSinceADeletionSurvivesRestarts(t *testi
 			c.restartAllNodes()
 		}
 		c.RunFor(time.Minute)
-		require.Subset(t, listNames(append(c.listHolders(), c.listUnregisteredHolders()...)), listNames(holders))
+		require.ElementsMatch(t, listNames(holders), listNames(c.listHolders()))
+		c.requireEditsAtAllNodes("old", "second", "third")
 	})
 }
 
@@ -210,12 +203,7 @@ func TestReplicaThatWasActiveAtARevivalIsErasedAfterItsNodeMissedADeletion(t *te
 	partition.Heal()
 	c.RunFor(time.Minute)
 	c.requireDeletedAtAllNodes()
-
-	var symptom error
-	if names := listNames(c.listUnregisteredHolders()); len(names) > 0 {
-		symptom = fmt.Errorf("%v keep a replica of the deleted ID", names)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.Empty(t, listNames(c.listUnregisteredHolders()))
 }
 
 // prepareRegistrationLoss returns a function that rolls the home shard back to its present state, and announces no revival.

@@ -1,4 +1,4 @@
-// Package backup implements the backup, restore and revive commands. They run in the command's own
+// Package backup implements the backup, restore, revive and salvage commands. They run in the command's own
 // process, and send one step at a time to a node's admin port.
 package backup
 

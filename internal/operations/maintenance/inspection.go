@@ -32,8 +32,6 @@ type inspection struct {
 	// hasRereadRecord is true once rereadRecord has run, and recordError is why it has failed.
 	hasRereadRecord bool
 	recordError     error
-	// registered is what rereadRecord has read, and unregistered is nil or a live group of a later generation.
-	registered, unregistered *wire.Record
 }
 
 type answer struct {
@@ -121,8 +119,7 @@ func (e *Executor) findShardRecord(key string, deadline time.Duration, done func
 	})
 }
 
-// searchAllNodes finds a home shard whose surviving replicas are not next to its position on the ring,
-// or a document's group that is not registered.
+// searchAllNodes finds a home shard whose surviving replicas are not next to its position on the ring.
 func (e *Executor) searchAllNodes(key string, done func(*wire.Record)) {
 	e.Overlay.CrawlSites(func(reached, _ []*overlay.Site) {
 		var nodes []*overlay.Node
@@ -132,11 +129,7 @@ func (e *Executor) searchAllNodes(key string, done func(*wire.Record)) {
 		var newest *wire.Record
 		host.RunForEach(nodes, func(node *overlay.Node, finish func()) {
 			e.Links.GetPeer(node.Node).Call(wire.NewLookupMessage(key, false), callTimeout, func(reply *wire.Message, _ error) {
-				found := location.Newest(reply.GetLookupResult().GetRecord(), reply.GetLookupResult().GetUnregistered())
-				if location.IsShardKey(key) {
-					found = reply.GetLookupResult().GetShardRecord()
-				}
-				newest = location.Newest(newest, found)
+				newest = location.Newest(newest, reply.GetLookupResult().GetShardRecord())
 				finish()
 			})
 		}, func() { done(newest) })
@@ -189,8 +182,7 @@ func (i *inspection) rereadRecord() {
 			if failure != nil {
 				i.recordError = fmt.Errorf("its home shard does not answer: %s", failure.Message)
 			}
-			i.registered = registered
-			i.findUnregisteredSuccessor(i.queryMembers)
+			i.queryMembers()
 		})
 	})
 }
@@ -203,7 +195,8 @@ func (i *inspection) queryMember(member *wire.Member) {
 		return
 	}
 	i.outstandingCount++
-	queries := &wire.QueryBatch{Queries: []*wire.Query{{Key: i.key, GroupId: i.newest.Configuration.GroupId, ReplicaId: member.ReplicaId}}}
+	newest := i.newest.Configuration
+	queries := &wire.QueryBatch{Queries: []*wire.Query{{Key: i.key, GroupId: newest.GroupId, Generation: newest.Generation, ReplicaId: member.ReplicaId}}}
 	message := &wire.Message{Body: &wire.Message_QueryBatch{QueryBatch: queries}}
 	i.Links.GetPeer(member.Node).Call(message, callTimeout, func(reply *wire.Message, _ error) {
 		i.outstandingCount--
@@ -239,9 +232,6 @@ func (i *inspection) diagnoseGroup(answers []*answer) (diagnosis *wire.Diagnosis
 		case survivor == nil || survivor.getLastPosition().IsBefore(candidate.getLastPosition()):
 			survivor = candidate
 		}
-	}
-	if i.unregistered != nil {
-		return i.diagnoseConflict(diagnosis, survivor), nil
 	}
 	if survivor != nil {
 		diagnosis.Condition, diagnosis.Survivor = wire.Condition_CONDITION_REVIVABLE, survivor.member.Node.Name

@@ -1,4 +1,4 @@
-// Package maintenance runs, inside a node, the steps of the backup, restore and revive commands.
+// Package maintenance runs, inside a node, the steps of the backup, restore, revive and salvage commands.
 package maintenance
 
 import (
@@ -73,6 +73,8 @@ func (e *Executor) runCall(call *wire.MaintenanceCall, done func(*wire.Maintenan
 	switch {
 	case call.GetListSites():
 		e.listSites(done)
+	case call.GetSalvage() != nil:
+		e.relaySalvage(call.Key, call.GetSalvage(), func(result *wire.SalvageResult) { done(&wire.MaintenanceResult{Salvage: result}) })
 	case call.GetInspection() != nil:
 		e.inspectGroup(call.Key, call.GetInspection(), func(diagnosis *wire.Diagnosis) {
 			done(&wire.MaintenanceResult{Diagnosis: diagnosis})
@@ -112,7 +114,7 @@ func (e *Executor) submitLargePart(call *wire.MaintenanceCall, done func(*wire.R
 
 func validateCall(call *wire.MaintenanceCall) error {
 	switch inspection := call.GetInspection(); {
-	case call.GetListSites():
+	case call.GetListSites() || call.GetSalvage() != nil:
 		return nil
 	case !location.IsValidKey(call.Key):
 		return fmt.Errorf("key %.64q names no document and no home shard", call.Key)

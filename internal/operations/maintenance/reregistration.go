@@ -2,72 +2,27 @@ package maintenance
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
-	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
-// The survivor of a home shard may have missed creations and moves. After its revival every node therefore
-// registers its documents again, and until all have, a record in that shard does not prove where a document is (I9).
+// After a revival of a home shard every node registers its documents again, and until all have, a record in that shard
+// does not prove where a document is (I9). Package directory does each node's part. This file finds out that all are done.
 
-const (
-	// reregisteredKeyPrefix and a node's name name the entry for the revivals after which it has registered its documents.
-	reregisteredKeyPrefix = "reregistered/"
-	// reregistrationDelay lets one scan of the store serve the home shards that a command revives together.
-	reregistrationDelay = 500 * time.Millisecond
-	// reregistrationTimeout is how long a command waits for the other nodes.
-	reregistrationTimeout = 10 * time.Second
-)
+// reregistrationTimeout is how long a command waits for the other nodes.
+const reregistrationTimeout = 10 * time.Second
 
 type reregistration struct {
-	// startedVersions holds, for each revival entry, the version for which this boot has started a scan.
-	startedVersions  map[string]uint64
-	runningScanCount int
 	// lastError is the last result of checkReregistration.
 	lastError error
 	// waiters share one check of the other nodes.
 	waiters []func(error)
-}
-
-func (r *reregistration) needsScan(revival *wire.ClusterEntry) bool {
-	startedVersion, found := r.startedVersions[revival.Key]
-	return !found || revival.Version > startedVersion
-}
-
-// FollowShardRevivals registers this node's documents again after each revival of their home shard, also one
-// that happened while the node was down. It also removes the shard replicas that a revival has superseded.
-func (e *Executor) FollowShardRevivals() {
-	e.reregistration.startedVersions = map[string]uint64{}
-	e.Links.SubscribeState(e.removeSupersededShards)
-	timer := e.Env.Clock.NewTimer(e.reregisterDocuments)
-	e.Membership.Subscribe(directory.RevivalKeyPrefix, func(*wire.ClusterEntry) { timer.RunWithin(reregistrationDelay) })
-	if revivals := e.Membership.ListEntries(directory.RevivalKeyPrefix); e.hasReregistered(e.Env.Self, digestRevivals(revivals)) {
-		for _, entry := range revivals {
-			e.reregistration.startedVersions[entry.Key] = entry.Version
-		}
-	} else if len(revivals) > 0 {
-		timer.RunWithin(0)
-	}
-}
-
-// AnnounceShardRevival does nothing for a home shard that has never been revived.
-func (e *Executor) AnnounceShardRevival(shard *replication.Replica) {
-	// A revival of disk format 2 started no generation, and left only a gap in the replica IDs.
-	if configuration := shard.Configuration(); configuration.Generation > 0 || configuration.NextReplicaId > location.ReplicaIDGap {
-		e.Membership.MergeEntries(&wire.ClusterEntry{Key: directory.RevivalKeyPrefix + shard.Key(), Version: configuration.Generation})
-		e.announceRevivedRecord(shard)
-	}
 }
 
 // IsListingIncomplete reports whether a node may still register documents that the revived shard lacks.
@@ -88,22 +43,20 @@ func (e *Executor) CheckShardRequest(shardKey string, shard *directory.Shard, re
 	command := request.GetShardCommand()
 	key := cmp.Or(command.GetCreate().GetKey(), command.GetAbort().GetKey(), request.GetShardRead().GetKey())
 	revival := e.Membership.GetEntry(directory.RevivalKeyPrefix + shardKey)
-	created := command.GetCreate().GetRecord().GetConfiguration()
-	// registerSuccessor replaces a record too, but starts no generation.
-	isReplacement := command.GetReplaced() != nil && (created.GetCreatedByRestore() || created.GetDeleted())
+	isReplacement := command.GetReplaced() != nil
 	if key == "" || revival == nil || !isReplacement && shard.FindRecord(key) != nil {
 		return nil
 	}
-	if isReplacement || !e.IsListingIncomplete(shardKey) {
-		return directory.CheckCreationGeneration(command.GetCreate(), revival)
+	if e.IsListingIncomplete(shardKey) {
+		return e.refuseUntilReregistered("whether the document exists")
 	}
-	return e.refuseUntilReregistered("whether the document exists")
+	return e.Directory.CheckIssuer(command.GetCreate())
 }
 
-// CheckReregisteredGroups returns an error if a group of records, the result of a wire.ShardBatchRead for the home shard of key,
-// must not recover yet. Another group with its ID may serve on nodes that have not registered their documents again.
-func (e *Executor) CheckReregisteredGroups(key string, records []*wire.KeyedRecord) *wire.Error {
-	if !slices.ContainsFunc(records, (*wire.KeyedRecord).GetIsReregistered) || !e.IsListingIncomplete(location.HomeShardKey(key)) {
+// CheckRecovery returns an error while no replica may recover with the help of the home shard with shardKey. A later
+// history of its ID may serve on nodes that have not registered their documents again.
+func (e *Executor) CheckRecovery(shardKey string) *wire.Error {
+	if !e.IsListingIncomplete(shardKey) {
 		return nil
 	}
 	return e.refuseUntilReregistered("whether another document has the same ID")
@@ -113,66 +66,6 @@ func (e *Executor) CheckReregisteredGroups(key string, records []*wire.KeyedReco
 func (e *Executor) refuseUntilReregistered(question string) *wire.Error {
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s is unknown, because %v", question,
 		cmp.Or(e.reregistration.lastError, errors.New("its home shard has just been revived")))
-}
-
-// GetDeletionGeneration returns the generation for the tombstone of an owned document. It supersedes every generation that
-// the home shard has missed, but none that was issued since its revival, because the shard does not arbitrate this deletion.
-func (e *Executor) GetDeletionGeneration(replica *replication.Replica) (uint64, *wire.Error) {
-	generation, minGeneration := replica.Configuration().Generation, e.Directory.GetMinGeneration(replica.Key())
-	if generation >= minGeneration {
-		return generation, nil
-	}
-	// Until the scan has finished, replica may belong to a group that the registered one has superseded.
-	revival := e.Membership.GetEntry(directory.RevivalKeyPrefix + location.HomeShardKey(replica.Key()))
-	if state := &e.reregistration; state.runningScanCount > 0 || state.needsScan(revival) {
-		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"node %q has not registered its documents since a home shard was revived", e.Env.Self.Name)
-	}
-	return minGeneration - 1, nil
-}
-
-func digestRevivals(revivals []*wire.ClusterEntry) string {
-	digest := xxhash.New()
-	for _, entry := range revivals {
-		_, _ = fmt.Fprintln(digest, entry.Key, entry.Version) // A hash does not fail.
-	}
-	return string(binary.BigEndian.AppendUint64(nil, digest.Sum64()))
-}
-
-func (e *Executor) hasReregistered(node *wire.Node, digest string) bool {
-	return string(e.Membership.GetEntry(reregisteredKeyPrefix+node.Name).GetValue()) == digest
-}
-
-func (e *Executor) reregisterDocuments() {
-	state, hasShardKey := &e.reregistration, map[string]bool{}
-	for _, entry := range e.Membership.ListEntries(directory.RevivalKeyPrefix) {
-		if state.needsScan(entry) {
-			state.startedVersions[entry.Key] = entry.Version
-			// A complete revival counts too, because this node may have run on another disk meanwhile.
-			hasShardKey[strings.TrimPrefix(entry.Key, directory.RevivalKeyPrefix)] = true
-		}
-	}
-	if len(hasShardKey) == 0 {
-		e.announceReregistration()
-		return
-	}
-	state.runningScanCount++
-	e.Directory.RepublishStoredRecords(hasShardKey, func() {
-		state.runningScanCount--
-		e.announceReregistration()
-	})
-}
-
-func (e *Executor) announceReregistration() {
-	state, revivals := &e.reregistration, e.Membership.ListEntries(directory.RevivalKeyPrefix)
-	finished := &wire.ClusterEntry{Key: reregisteredKeyPrefix + e.Env.Self.Name, Value: []byte(digestRevivals(revivals))}
-	for _, entry := range revivals {
-		if state.runningScanCount > 0 || state.needsScan(entry) {
-			return
-		}
-		finished.Version += entry.Version + 1
-	}
-	e.Membership.MergeEntries(finished)
 }
 
 // awaitReregistration reports an error unless, within reregistrationTimeout, every node that is not removed
@@ -220,13 +113,8 @@ func (e *Executor) checkReregistration(sites []*overlay.Site, revivals []*wire.C
 	if !slices.ContainsFunc(revivals, directory.IsRevivalIncomplete) {
 		return nil
 	}
-	digest := digestRevivals(revivals)
-	for _, site := range sites {
-		for _, node := range site.Nodes() {
-			if !e.hasReregistered(node.Node, digest) && !e.Membership.IsLost(node.Node) {
-				return fmt.Errorf("node %q has not registered its documents since a home shard was revived: start it, or declare it lost", node.Node.Name)
-			}
-		}
+	if unreported := e.Directory.ListUnreported(e.listRemainingNodes(sites)); len(unreported) > 0 {
+		return fmt.Errorf("node %q has not registered its documents since a home shard was revived: start it, or declare it lost", unreported[0].Name)
 	}
 	return nil
 }

@@ -41,14 +41,6 @@ func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, do
 		})
 		return
 	}
-	if i.unregistered != nil && diagnosis.Condition == wire.Condition_CONDITION_REVIVABLE {
-		if shouldRevive {
-			i.registerSuccessor(done)
-		} else {
-			done(diagnosis)
-		}
-		return
-	}
 	isUndecided := diagnosis.Condition == wire.Condition_CONDITION_UNDECIDED
 	if isIntact || isUndecided && (i.isRepeated || !location.IsShardKey(i.key)) {
 		done(diagnosis)
@@ -65,7 +57,7 @@ func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, do
 			i.answers, i.isRepeated = nil, true
 			i.queryMembers()
 		case shouldRevive && survivor != nil:
-			i.reviveRegisteredSurvivor(survivor, diagnosis, done)
+			i.reviveSurvivor(survivor, diagnosis, done)
 		default:
 			done(diagnosis)
 		}
@@ -75,6 +67,10 @@ func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, do
 // reviveSurvivor starts the next generation of the group. The home shard takes its record only in place
 // of an older one of the same group, so a revival never undoes a restore.
 func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis, done func(*wire.Diagnosis)) {
+	if err := i.Env.ClusterVersion.CheckFeature("a revival"); err != nil {
+		done(newUndecided("%v, after removing the nodes that are lost", err))
+		return
+	}
 	// A revival that the home shard has missed has the same group ID, so only higher terms and replica IDs exclude its replicas.
 	lowerBound := location.GetFirstEpoch(&wire.Configuration{Generation: i.Directory.GetMinGeneration(i.key)})
 	request := &wire.Revive{
@@ -82,6 +78,7 @@ func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis,
 		LastTerm: survivor.report.LastTerm, LastIndex: survivor.report.LastIndex,
 		Term: max(i.newest.Epoch, lowerBound) + termGap, NextReplicaId: lowerBound,
 	}
+	i.Directory.SetRevivalLineage(i.key, i.newest.Configuration, request)
 	for _, known := range i.answers {
 		request.Term = max(request.Term, known.report.GetTerm()+termGap)
 	}
@@ -134,13 +131,15 @@ func (i *inspection) awaitService(deadline time.Duration, done func(obstacle str
 // HandleRevive revives this node's replica.
 func (e *Executor) HandleRevive(from *link.Peer, message *wire.Message) {
 	response := &wire.Response{Page: &wire.Page{}}
-	if replica, err := e.Engine.Revive(message.Key, message.GetRevive()); err != nil {
+	if refusal := e.Directory.CheckOwnReport(message.Key); refusal != nil {
+		response = &wire.Response{Error: refusal}
+	} else if replica, err := e.Engine.Revive(message.Key, message.GetRevive()); err != nil {
 		response = wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
 	} else {
 		if split, isSplit := replica.StateMachine().(*document.Split); isSplit {
 			response.Page.Seq = split.Seq()
 		} else {
-			e.AnnounceShardRevival(replica)
+			e.Directory.AnnounceRevival(replica)
 		}
 		e.Env.Logger.Warn("revived a group from this replica; later acknowledged writes may be lost",
 			"key", message.Key, "seq", response.Page.Seq)

@@ -59,7 +59,7 @@ func (c *deletionCheck) handleRegistration(registered *wire.Record, failure *wir
 	live := registered.GetConfiguration()
 	index := slices.IndexFunc(c.answers, func(answer deletedAnswer) bool {
 		return answer.pending.request.GetLocate() == nil && answer.tombstone.GetConfiguration().GetDeleted() &&
-			(live == nil || answer.tombstone.Configuration.GroupId == live.GroupId) && !supersedesTombstone(registered, answer.tombstone)
+			(live == nil || location.IsSameHistory(answer.tombstone.Configuration, live))
 	})
 	if failure != nil || index < 0 || live.GetDeleted() || !c.router.handler.HasRevivedHomeShard(c.key) {
 		c.releaseAnswers(registered)
@@ -77,11 +77,11 @@ func (c *deletionCheck) releaseAnswers(registered *wire.Record) {
 	delete(router.deletionChecks, c.key)
 	c.timer.Stop()
 	for _, answer := range c.answers {
-		if supersedesTombstone(registered, answer.tombstone) {
+		if c.supersedesTombstone(registered, answer.tombstone) {
 			router.LearnRegistration(c.key, answer.tombstone.GetConfiguration(), registered)
 			router.engine.UpdateForwardingPointer(c.key, registered)
 			router.learnRecord(c.key, registered)
-			router.replaceCachedRecords(c.key, registered, func(cached *wire.Record) bool { return supersedesTombstone(registered, cached) })
+			router.replaceCachedRecords(c.key, registered, func(cached *wire.Record) bool { return c.supersedesTombstone(registered, cached) })
 			router.routeRequest(c.key, answer.pending)
 			continue
 		}
@@ -95,11 +95,11 @@ func (c *deletionCheck) releaseAnswers(registered *wire.Record) {
 }
 
 // supersedesTombstone reports whether registered, which the home shard has returned, is a live record that tombstone does not
-// delete. After a revival of the shard, tombstone may belong to an unregistered group.
-func supersedesTombstone(registered, tombstone *wire.Record) bool {
+// delete. After a revival of the shard, tombstone may belong to an unregistered history.
+func (c *deletionCheck) supersedesTombstone(registered, tombstone *wire.Record) bool {
 	live, deleted := registered.GetConfiguration(), tombstone.GetConfiguration()
 	if live == nil || live.Deleted {
 		return false
 	}
-	return live.Generation > deleted.GetGeneration() || deleted.GetDeleted() && location.IsUnregistered(deleted, registered)
+	return live.Generation > deleted.GetGeneration() || deleted.GetDeleted() && c.router.isOverruled(c.key, deleted, registered)
 }

@@ -17,7 +17,6 @@ func (r *Router) HandleLookup(message *wire.Message, reply func(*wire.Message)) 
 	result := &wire.LookupResult{ShardRecord: r.findRecord(shardKey), FromHomeShard: r.engine.FindState(shardKey) != nil}
 	if !location.IsShardKey(key) {
 		result.Record = location.Newest(r.handler.FindRegistered(key), r.findRecord(key))
-		result.Unregistered = r.engine.FindUnregistered(key)
 	}
 	if message.GetLookup().NeedsAdjacentShards {
 		result.AdjacentShards = r.listAdjacentShards(key)

@@ -78,8 +78,8 @@ type Router struct {
 	routes map[string]*route
 	// deletionChecks holds the keys whose tombstones are being compared with their home shards.
 	deletionChecks map[string]*deletionCheck
-	// isUnregistered holds the IDs of the groups for whose key the home shard has returned another group.
-	isUnregistered map[uint64]bool
+	// isUnregistered holds the histories for whose key the home shard has returned another one.
+	isUnregistered map[history]bool
 	// isCheckingRegistration holds the keys for which checkRegistration is running.
 	isCheckingRegistration map[string]bool
 	// admitted holds the arrivals that have bytes of the memory budget. sweepTimer runs while there are any.
@@ -99,7 +99,7 @@ func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay
 		env: env, links: links, overlay: ring, engine: engine, handler: handler, cache: newCache(),
 		earlyReads: map[uint64]*arrival{}, deletionChecks: map[string]*deletionCheck{},
 		routes: map[string]*route{}, blockingVoters: map[string]bool{},
-		isUnregistered: map[uint64]bool{}, isCheckingRegistration: map[string]bool{},
+		isUnregistered: map[history]bool{}, isCheckingRegistration: map[string]bool{},
 	}
 	r.admitted, r.sweepTimer = map[*arrival]struct{}{}, env.Clock.NewTimer(r.releaseExpiredArrivals)
 	r.local, r.shardRecords = newLocalAppends(r), loadShardRecords(r)
