@@ -33,16 +33,20 @@ func (p *Placer) FindHost(key string, site *overlay.Site, holders ...*wire.Membe
 
 // ChooseNodes extends chosen to count nodes in different failure domains, from the first of sites
 // that can host key. It returns fewer if too few can. The nodes of holders may be full.
+// It chooses a second node that a revival has found emptied only if no other is left.
 func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.Node, count int, holders ...*wire.Member) []*wire.Node {
-	for _, site := range sites {
-		if len(chosen) >= count {
-			break
-		}
-		if slices.ContainsFunc(chosen, func(node *wire.Node) bool { return node.FailureDomain == site.FailureDomain() }) {
-			continue
-		}
-		if peer := p.FindHost(key, site, holders...); peer != nil && peer.Node().FailureDomain == site.FailureDomain() {
-			chosen = append(chosen, peer.Node())
+	for _, avoidsEmptied := range []bool{true, false} {
+		for _, site := range sites {
+			if len(chosen) >= count {
+				break
+			}
+			if slices.ContainsFunc(chosen, func(node *wire.Node) bool { return node.FailureDomain == site.FailureDomain() }) {
+				continue
+			}
+			if peer := p.FindHost(key, site, holders...); peer != nil && peer.Node().FailureDomain == site.FailureDomain() &&
+				!(avoidsEmptied && p.isEmptied(peer.Node()) && slices.ContainsFunc(chosen, p.isEmptied)) {
+				chosen = append(chosen, peer.Node())
+			}
 		}
 	}
 	return chosen

@@ -87,3 +87,24 @@ func TestOriginalDisksReturnOneAtATimeWithEditsThatTheSurvivorMissed(t *testing.
 	require.Zero(t, status.UnavailableSplits+status.UnderReplicatedSplits)
 	require.Equal(t, []string{"a", "b"}, c.readEdits(6, 0))
 }
+
+func TestOriginalDisksReturnAllAtOnceAfterARevival(t *testing.T) {
+	c, key := newCluster(t), location.DocumentKey(documentID)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Second)
+	emptied := c.listHolders()[:2]
+	var images []world.Image
+	for _, node := range emptied {
+		node.Crash()
+		images = append(images, node.Disk.CopyImage())
+		node.Disk.Wipe()
+		node.Start()
+	}
+	c.RunFor(10 * time.Second)
+	c.inspectGroup(location.HomeShardKey(key), true)
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+	c.RunFor(time.Minute)
+	c.appendEdits(0, 2, "b")
+	missedDisks{c, emptied, images}.mountDisks(2)
+	require.Equal(t, []string{"a", "b"}, c.readEdits(6, 0))
+}

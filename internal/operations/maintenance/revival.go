@@ -81,6 +81,10 @@ func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis,
 	i.Directory.SetRevivalLineage(i.key, i.newest.Configuration, request)
 	for _, known := range i.answers {
 		request.Term = max(request.Term, known.report.GetTerm()+termGap)
+		if known.report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_LOST && !known.report.Quarantined &&
+			location.IsVoter(known.member) && !i.Membership.IsLost(known.member.Node) {
+			i.Placer.MarkEmptied(known.member.Node)
+		}
 	}
 	for _, configuration := range append(i.pending, i.newest.Configuration) {
 		request.NextReplicaId = max(request.NextReplicaId, configuration.NextReplicaId+location.ReplicaIDGap)
