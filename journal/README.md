@@ -80,6 +80,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [operations-api.md](decisions/operations-api.md): status and commands for the whole cluster from any node.
 - [health-audit.md](decisions/health-audit.md): counting documents that have no reachable replica.
 - [graceful-stop.md](decisions/graceful-stop.md): what a node hands over before it stops.
+- [void-disks.md](decisions/void-disks.md): what disks that return after a revival may do, and the lineages that replace generation arithmetic.
 - [backup-and-revival.md](decisions/backup-and-revival.md): consistent backups of a serving cluster, and reviving a group without a quorum.
 - [lost-documents.md](decisions/lost-documents.md): restoring a lost document under its own ID.
 

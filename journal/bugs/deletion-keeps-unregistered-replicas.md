@@ -15,3 +15,5 @@ With 1 and 2, a generation did not show that revival, and a second model tester 
 [An earlier attempt](equal-generations-after-upgrade.md) to order groups of an equal generation did. The replicas stay on disk and do not serve, and `bivane status` counts them.
 
 **Tests.** `TestDeletionErasesKeptReplicasInAShardThatTheFirstReleaseRevived` and `TestDocumentCreatedAfterARevivalByTheFirstReleaseSurvivesTheNext` fail without the fix. `TestDeletionBeforeTheUpgradeErasesKeptReplicas` is expected to fail.
+
+**Outcome.** Closed by [void disks and lineages](../decisions/void-disks.md). A tombstone that the shard has never lost erases a void replica of its ID. In any other case status names the replica, and `bivane salvage` discards it.

@@ -16,3 +16,5 @@ has any recovering one, so it stays false until the last disk is back.
 **Cost.** The procedure waits for repair after each node.
 
 **Tests.** `TestOriginalDisksReturnOneAtATimeWithEditsThatTheSurvivorMissed`, `TestOriginalDisksReturnAfterARevivalIfEachNodeIsDrainedFirst`.
+
+**Outcome.** With [void disks and lineages](../decisions/void-disks.md), the original disks keep the lost edits for `bivane salvage`, and placement puts at most one replica of a group on the nodes that a revival found emptied: `TestOriginalDisksReturnAllAtOnceAfterARevival`.

@@ -22,3 +22,5 @@ and the attempt was undone, because they need no second document and would hide 
 
 **Tests.** `TestSecondRestoreReplacesTheGroupThatALegacyRestoreReplaced` fails without the fix.
 `TestRestoreAfterARevivalReplacesTheGroupThatALegacyRestoreReplaced` and `TestLegacyRestoreDoesNotReplaceAnotherDocument` are expected to fail.
+
+**Outcome.** Closed by [void disks and lineages](../decisions/void-disks.md). A restore after a revival has a later lineage. One without a lineage replaces only a group whose nodes are all removed, and the loser of a conflict is set aside. Both tests pass, now in `internal/format/location`.

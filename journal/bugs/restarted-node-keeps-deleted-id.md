@@ -45,3 +45,5 @@ In both, the shard has generation 2 and has always had T, and A's nodes have an 
 after a revival. That was not built: disks of the releases lack it, and a missing mark would erase acknowledged edits.
 
 **Test.** `TestReplicaThatWasActiveAtARevivalIsErasedAfterItsNodeMissedADeletion` is expected to fail. It runs in the simulator, and the case was not run on real processes.
+
+**Outcome.** Closed by [void disks and lineages](../decisions/void-disks.md). The tombstone has a later lineage than the replica, and the two histories of the table have different revival IDs. The history of boots is deleted.

@@ -17,3 +17,9 @@ It then registers its documents again, also if the revival is complete, and remo
 **Open.** Voters that start where they reach only each other still serve. They have the disks and the messages that they would have after a
 power failure without any revival, so no rule can tell the two apart. What they acknowledge for an ID that the revived side also has is discarded when the partition ends.
 `TestOriginalDisksThatReachOnlyEachOtherAcknowledgeNothingAfterARevival` is expected to fail.
+
+**Outcome.** Still open with [void disks and lineages](../decisions/void-disks.md), but the isolated side's document is now set aside when the partition ends, and `bivane salvage` saves its edits. The test asserts that.
+
+No error or "unknown" is possible without giving up availability that is promised. Take two runs with the same disks and the same partition. In one, the isolated nodes have had a power failure and nothing else,
+and must serve, because they hold every quorum that the request needs. In the other, they have meanwhile run on other disks, and the shard was revived. Each isolated node has the same state and receives the same messages in both runs, so it answers alike.
+Asking for a majority of all sites after each restart would refuse in the first run too, and would still fail when the original disks are that majority. A lease that expires on the wall clock would stop every cluster that was switched off for longer.

@@ -39,3 +39,5 @@ and no command registers the older one. A fix needs a stored mark in each replic
 
 **Tests.** `TestReturnedTombstoneOrRestoreDoesNotEraseAServingDocument`, `TestReturnedTombstoneOrRestoreDoesNotReplaceARegisteredDocument` and
 `TestReturnedTombstoneOrRestoreDoesNotEraseARestartedDocument` fail without the fix. The last one's read is expected to fail.
+
+**Outcome.** Closed by [void disks and lineages](../decisions/void-disks.md). The returning disks are void and claim nothing, so `TestReturnedTombstoneOrRestoreDoesNotEraseARestartedDocument` passes. Its older document now serves again through a salvage and a restore.

@@ -16,3 +16,5 @@
 | Copy the replica to another node | Its record names the drained node, so no inspection asks the new holder, and the copy cannot recover there (I7). This needs a new kind of transfer, and a revival from a node that is no member |
 
 **Test.** `TestDrainMovesAnUnregisteredReplica` is expected to fail.
+
+**Outcome.** Closed by [void disks and lineages](../decisions/void-disks.md). The replica still cannot move. The drain and the removal name `bivane salvage FILE --discard`, which saves and erases it, and the drain then ends: `TestDrainEndsOnceAnUnregisteredReplicaIsSalvaged`.
