@@ -14,7 +14,7 @@ import {
   $normalizeSelection__EXPERIMENTAL as $normalizeSelection,
   COLLABORATION_TAG,
 } from "lexical";
-import { StrictMode, useEffect, useSyncExternalStore } from "react";
+import { StrictMode, useEffect, useLayoutEffect, useSyncExternalStore } from "react";
 import { createRoot } from "react-dom/client";
 import * as Y from "yjs";
 
@@ -48,6 +48,14 @@ function describeState({ isSynced, isSaved, refusal, error }: SessionState): str
 function SaveStatus() {
   const state = useSyncExternalStore(provider.subscribe, provider.getState);
   return <output>{describeState(state)}</output>;
+}
+
+/** Makes the editor read-only while the provider could lose what is typed. */
+function EditablePlugin(): null {
+  const [editor] = useLexicalComposerContext();
+  const { isEditable } = useSyncExternalStore(provider.subscribe, provider.getState);
+  useLayoutEffect(() => editor.setEditable(isEditable), [editor, isEditable]);
+  return null;
 }
 
 /**
@@ -87,6 +95,7 @@ createRoot(document.querySelector("main")!).render(
           contentEditable={<ContentEditable aria-label="Document" />}
           ErrorBoundary={LexicalErrorBoundary}
         />
+        <EditablePlugin />
         <NormalizeSelectionPlugin />
         <CollaborationPlugin
           id={documentId}

@@ -1,5 +1,5 @@
-import { Client, type SessionState } from "@bivane/client";
-import { YjsProvider } from "@bivane/client/yjs";
+import { Client } from "@bivane/client";
+import { YjsProvider, type YjsProviderState } from "@bivane/client/yjs";
 import { Editor } from "@tiptap/core";
 import { Collaboration } from "@tiptap/extension-collaboration";
 import { CollaborationCaret } from "@tiptap/extension-collaboration-caret";
@@ -10,7 +10,7 @@ import * as Y from "yjs";
 declare global {
   interface Window {
     /** For the browser's console and the test. */
-    example: { editor: Editor; provider: YjsProvider };
+    example: { editor: Editor; provider: YjsProvider; cache: IndexeddbPersistence };
   }
 }
 
@@ -40,6 +40,7 @@ addEventListener("beforeunload", (event) => {
 await cache.whenSynced;
 const editor = new Editor({
   element: document.querySelector("main"),
+  editable: provider.state.isEditable,
   editorProps: { attributes: { role: "textbox", "aria-label": "Document" } },
   extensions: [
     // Collaboration has its own history, which undoes only this user's changes. A trailing
@@ -49,7 +50,10 @@ const editor = new Editor({
     CollaborationCaret.configure({ provider, user: { name: user, color: "#0369a1" } }),
   ],
 });
-window.example = { editor, provider };
+provider.on("state", ({ isEditable }) => {
+  if (editor.isEditable !== isEditable) editor.setEditable(isEditable);
+});
+window.example = { editor, provider, cache };
 
 async function fetchToken(id: string): Promise<string> {
   const response = await fetch(`${tokenUrl}?${new URLSearchParams({ document: id, user })}`);
@@ -57,9 +61,16 @@ async function fetchToken(id: string): Promise<string> {
   return response.text();
 }
 
-function describeState({ isSynced, isSaved, refusal, error }: SessionState): string {
+function describeState({
+  isSynced,
+  isSaved,
+  isEditable,
+  refusal,
+  error,
+}: YjsProviderState): string {
   const failure = error ?? refusal;
   if (failure) return `Not saved: ${failure.message}`;
+  if (!isEditable) return "Connecting, and read-only until then…";
   if (!isSynced) return isSaved ? "Connecting…" : "Connecting, with unsaved changes…";
   return isSaved ? "Saved" : "Saving…";
 }

@@ -36,3 +36,13 @@ earlier bug: an editor then finds a parent empty, and deletes saved content with
 
 In `sdk/typescript/test/yjs-restored.test.ts`: "an offline page shows the last state of a draft", and the three tests after it.
 The expected failure is "a cache lacks saved content from before a stored deletion" in `yjs-known-issues.test.ts`.
+
+## Outcome in 0.4.0
+
+Neither showing the deletion nor hiding it is safe, so the provider now says that typing is not: `state.isEditable` is false while a waiting update deletes content that the `Y.Doc` shows,
+and while a cache has not been compared with the store. A provider cannot veto a Yjs transaction, so this protects only an editor that honours the field, as the examples do.
+
+Three wider rules were rejected. Read-only until the first sync ends offline editing. Read-only while the `Y.Doc` has pending structs, or while a queue is stuck after a restore, could last for ever.
+And counting the store of each subdocument would take the focus from the root editor whenever one loads.
+
+The expected failure typed without asking. `yjs-editable.test.ts` replaces it: the same cache is never editable before the sync, and over 60 seeded caches everything that is typed with permission is kept.

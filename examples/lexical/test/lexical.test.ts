@@ -21,7 +21,13 @@ async function startExample() {
     const textbox = page.getByRole("textbox");
     const pollStatus = () => expect.poll(() => page.getByRole("status").textContent());
     await pollStatus().toBe("Saved");
-    return { page, textbox, pollStatus, pollText: () => expect.poll(() => textbox.textContent()) };
+    return {
+      cluster,
+      page,
+      textbox,
+      pollStatus,
+      pollText: () => expect.poll(() => textbox.textContent()),
+    };
   };
 }
 
@@ -76,4 +82,27 @@ test("a key at a caret that predates the text deletes no saved text", async () =
   await second.page.keyboard.type("x");
   await first.pollText().toBe("xsaved");
   expect(await deletions.jsonValue()).toEqual({ count: 0 });
+});
+
+test("emoji that share their high surrogate reach another editor as they are typed", async () => {
+  const openEditor = await startExample();
+  const first = await openEditor("first-user");
+  const { keyboard } = first.page;
+  await first.textbox.focus();
+  await keyboard.insertText("👍");
+  await first.pollText().toBe("👍");
+  await keyboard.press("Home");
+  for (const emoji of ["😁", "😂"]) await keyboard.insertText(emoji);
+  await keyboard.press("Backspace");
+  await keyboard.insertText("😃");
+  await first.pollText().toBe("😁😃👍");
+  await first.pollStatus().toBe("Saved");
+  await (await openEditor("second-user")).pollText().toBe("😁😃👍");
+});
+
+test("the editor is read-only once its changes cannot be saved", async () => {
+  const { cluster, textbox, pollStatus } = await (await startExample())("first-user");
+  await fetch(`${cluster.nodes[0]!.client_url}/v1/docs/lexical-example`, { method: "DELETE" });
+  await pollStatus().toContain("Not saved");
+  await expect.poll(() => textbox.getAttribute("contenteditable")).toBe("false");
 });

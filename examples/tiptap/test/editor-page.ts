@@ -31,6 +31,11 @@ export class EditorPage {
     await this.page.getByRole("textbox").focus();
   }
 
+  /** A page that was read-only after its load has no focus. It stays so while typing is unsafe. */
+  focusEditor(): Promise<void> {
+    return this.page.evaluate(() => window.example.editor.view.focus());
+  }
+
   /** Selects about `length` code units from `fraction` of the document, as a user could. */
   selectText(fraction: number, length: number): Promise<void> {
     return this.page.evaluate(

@@ -101,6 +101,7 @@ export class Scenario {
   private async runInput(editor: EditorPage): Promise<void> {
     const name = prng.oneOf(this.random, Object.keys(this.inputs));
     this.recordStep(name, editor);
+    await editor.focusEditor();
     if (prng.bool(this.random)) {
       await editor.selectText(prng.real53(this.random), prng.oneOf(this.random, [0, 0, 5, 500]));
     }

@@ -29,27 +29,30 @@ export function mergeStates(states: SessionState[]): SessionState {
   );
 }
 
-const STATE_KEYS = ["isSynced", "isSaved", "pendingCount", "refusal", "error"] as const;
-
-function isSameState(first: SessionState, second?: SessionState): boolean {
-  return STATE_KEYS.every((name) => first[name] === second?.[name]);
+/** A key that is absent equals one that is undefined. */
+function isSameState<State extends SessionState>(first: State, second?: State): boolean {
+  const names = Object.keys({ ...first, ...second }) as (keyof State)[];
+  return names.every((name) => first[name] === second?.[name]);
 }
 
 /** An Emitter with a SessionState, whose changes are its "state" events. */
-export abstract class StateEmitter<Events> extends Emitter<Events & { state: SessionState }> {
-  private lastState?: SessionState;
-  private emittedState?: SessionState;
+export abstract class StateEmitter<
+  Events,
+  State extends SessionState = SessionState,
+> extends Emitter<Events & { state: State }> {
+  private lastState?: State;
+  private emittedState?: State;
   private readonly waiters = new Set<() => void>();
 
   /** The same object until the state changes. */
-  get state(): SessionState {
+  get state(): State {
     const state = this.computeState();
     return isSameState(state, this.lastState) ? this.lastState! : (this.lastState = state);
   }
 
   /** With getState, this gives the arguments of React's useSyncExternalStore. */
   readonly subscribe = (listener: () => void): (() => void) => this.on("state", listener);
-  readonly getState = (): SessionState => this.state;
+  readonly getState = (): State => this.state;
 
   /** Resolves when state.isSynced is true. Rejects if the session ends first. */
   waitSynced(): Promise<void> {
@@ -61,10 +64,10 @@ export abstract class StateEmitter<Events> extends Emitter<Events & { state: Ses
     return this.waitUntil(() => this.state.isSaved);
   }
 
-  protected abstract computeState(): SessionState;
+  protected abstract computeState(): State;
 
   /** Emits the state if it has changed. */
-  protected emitState(this: StateEmitter<unknown>): void {
+  protected emitState(this: StateEmitter<unknown, State>): void {
     const { state, emittedState } = this;
     this.emittedState = state;
     if (!isSameState(state, emittedState)) this.emit("state", state);

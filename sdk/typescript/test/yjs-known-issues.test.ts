@@ -66,32 +66,6 @@ describe("a stored update has an invalid value that a later one deletes", () => 
   test.fails("a client without the document sends the queue", () => expect(text).toBe("typed"));
 });
 
-describe("a cache lacks saved content from before a stored deletion", () => {
-  beforeEach(async () => {
-    const { doc: author, provider: authorProvider } = openEditor();
-    author.getArray("list").push([new Y.Text("deleted")]);
-    const doc = new Y.Doc();
-    Y.applyUpdate(doc, Y.encodeStateAsUpdate(author), "cache");
-    author.getText().insert(0, "saved after the cache");
-    await authorProvider.waitSaved();
-    authorProvider.disconnect();
-    const replacement = captureTransaction(author, () => {
-      author.getArray("list").delete(0);
-      author.getArray("list").push([new Y.Text("replacement")]);
-    });
-    const store = new FixedStore(getDocumentId(), [[replacement]]);
-    const client = createClient({ sites: [], store });
-    const provider = new YjsProvider(client, getDocumentId(), doc);
-    await expect.poll(() => provider.state.pendingCount).toBe(1);
-    doc.getArray<Y.Text>("list").get(0).insert(0, "typed ");
-    client.setSites(selectSite(getCluster()));
-    await provider.waitSaved();
-    text = doc.getArray("list").toJSON().join();
-    doc.destroy();
-  });
-  test.fails("what is typed before the sync is kept", () => expect(text).toContain("typed"));
-});
-
 /** Runs each of `changes` in a new instance of one subdocument of `doc`. */
 async function changeInstances(doc: Y.Doc, changes: ((page: Y.Doc) => unknown)[]): Promise<void> {
   const pages = doc.getMap<Y.Doc>("pages");

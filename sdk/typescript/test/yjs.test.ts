@@ -109,7 +109,12 @@ test("a read-only provider sends nothing and reports local changes as unsaved", 
   const viewer = openEditor("london", undefined, { readOnly: true });
   viewer.text.insert(0, "local");
   await viewer.provider.waitSynced();
-  expect(viewer.provider.state).toEqual({ isSynced: true, isSaved: false, pendingCount: 0 });
+  expect(viewer.provider.state).toEqual({
+    isEditable: false,
+    isSynced: true,
+    isSaved: false,
+    pendingCount: 0,
+  });
   expect(await readStoredText()).toBe("");
 });
 
@@ -229,7 +234,12 @@ describe("subdocuments", () => {
     const outer = await loadSubdocument(viewer.doc);
     expect(outer.getText().toJSON()).toBe("outer");
     expect((await loadSubdocument(outer)).getText().toJSON()).toBe("inner text");
-    expect(viewer.provider.state).toEqual({ isSynced: true, isSaved: true, pendingCount: 0 });
+    expect(viewer.provider.state).toEqual({
+      isEditable: false,
+      isSynced: true,
+      isSaved: true,
+      pendingCount: 0,
+    });
   });
 
   test("a viewer waits for one whose document does not exist yet", async () => {

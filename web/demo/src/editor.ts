@@ -34,6 +34,7 @@ export class Editor {
   }
 
   setReadOnly(isReadOnly: boolean): void {
+    if (isReadOnly === this.view.state.readOnly) return;
     // The binding undoes changes even in a read-only editor.
     if (isReadOnly) this.undoManager.clear();
     this.view.dispatch({ effects: this.readOnly.reconfigure(EditorState.readOnly.of(isReadOnly)) });

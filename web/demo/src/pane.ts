@@ -29,6 +29,7 @@ export class Pane {
   private readonly element: HTMLElement;
   private readonly citySelect: HTMLSelectElement;
   private readonly offlineButton: ToggleButton;
+  private readonly viewOnlyButton: ToggleButton;
   private readonly editor: Editor;
   private readonly autoTyper: AutoTyper;
   private readonly chart: LatencyChart;
@@ -64,10 +65,7 @@ export class Pane {
       this.autoTyper.setRunning(isPressed),
     );
     this.offlineButton = createToggle(".offline", () => this.connectClient());
-    const viewOnlyButton = createToggle(
-      ".view-only",
-      () => void this.applyViewOnly(viewOnlyButton),
-    );
+    this.viewOnlyButton = createToggle(".view-only", () => void this.applyViewOnly());
 
     this.client.on("connect", () => this.handleConnectionChange());
     this.client.on("disconnect", () => this.handleConnectionChange());
@@ -109,20 +107,29 @@ export class Pane {
       readOnly,
       awareness: this.awareness,
     });
-    provider.on("state", () => this.renderStatus());
+    provider.on("state", () => {
+      this.renderStatus();
+      // CodeMirror allows no update within the one whose change has caused this event.
+      queueMicrotask(() => this.applyEditable());
+    });
     provider.session.on("ack", ({ latencyMs }) => this.chart.addSample(latencyMs));
     provider.session.on("open", ({ epoch }) => handleEpoch(epoch));
     provider.session.on("page", ({ epoch }) => handleEpoch(epoch));
     return provider;
   }
 
-  private async applyViewOnly(button: ToggleButton): Promise<void> {
-    this.editor.setReadOnly(button.isPressed);
+  private async applyViewOnly(): Promise<void> {
+    const button = this.viewOnlyButton;
+    this.applyEditable();
     if (button.isPressed) await this.provider.waitSaved().catch(() => {});
     if (this.provider.session.readOnly === button.isPressed) return;
     this.provider.destroy();
     this.provider = this.createProvider(button.isPressed);
     this.renderStatus();
+  }
+
+  private applyEditable(): void {
+    this.editor.setReadOnly(this.viewOnlyButton.isPressed || !this.provider.state.isEditable);
   }
 
   private handleConnectionChange(): void {

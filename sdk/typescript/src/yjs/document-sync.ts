@@ -43,6 +43,8 @@ export interface SyncContext {
 /** Synchronises one Y.Doc, without its subdocuments, with one document. */
 export class DocumentSync {
   readonly session: Session;
+  /** `losesTyping` has covered the edits in the store, or the session has stopped waiting for them. */
+  hasCheckedStore = false;
   private readonly tracker: ChangeTracker;
   private readonly sender: UpdateSender;
   private readonly compaction: CompactionTrigger;
@@ -137,6 +139,11 @@ export class DocumentSync {
       refusal: conflict ?? this.sender.refusal ?? restored.refusal ?? refusal,
       error,
     };
+  }
+
+  /** A change of the Y.Doc could never be saved, or could be deleted by an edit that waits in the store. */
+  get losesTyping(): boolean {
+    return !!this.detector.conflict || this.restored.deletesShownContent;
   }
 
   /** Unlike `state.isSaved`, this ignores a local store that has not been read. */
@@ -279,6 +286,8 @@ export class DocumentSync {
     // The end of the running transactions calls this again.
     if (hasOpenTransaction(this.doc)) return;
     this.applyUpdates();
+    const { persistence, state } = this.session;
+    this.hasCheckedStore ||= !persistence?.isBlocking && !this.restored.hasNewQueue && !state.error;
     this.sendChanges();
   }
 

@@ -1,2 +1,2 @@
 export { YjsProvider } from "./provider.ts";
-export type { YjsProviderEvents, YjsProviderOptions } from "./provider.ts";
+export type { YjsProviderEvents, YjsProviderOptions, YjsProviderState } from "./provider.ts";

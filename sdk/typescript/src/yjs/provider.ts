@@ -26,8 +26,18 @@ export interface YjsProviderOptions {
   connect?: boolean;
 }
 
+/** What an editor with a YjsProvider shows to its user. */
+export interface YjsProviderState extends SessionState {
+  /**
+   * Typing is safe, with or without a connection. Make the editor read-only while this is false: a change could
+   * never be saved, or the Y.Doc may show content that an edit in the store deletes, with whatever is typed into it.
+   */
+  isEditable: boolean;
+}
+
 /** The events of a YjsProvider. */
-export interface YjsProviderEvents extends Pick<SessionEvents, "state" | "warning" | "error"> {
+export interface YjsProviderEvents extends Pick<SessionEvents, "warning" | "error"> {
+  state: YjsProviderState;
   /** `state.isSynced` has changed. Editor bindings expect this event and the next two, as y-websocket has them. */
   sync: boolean;
   synced: boolean;
@@ -47,7 +57,7 @@ interface Binding {
  * Synchronises a Y.Doc with a document, which y-websocket clients may edit too. `state.isSaved` is
  * true only while everything in the Y.Doc and its subdocuments is stored in two failure domains.
  */
-export class YjsProvider extends StateEmitter<YjsProviderEvents> {
+export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderState> {
   readonly awareness: Awareness;
   /** It stays after `disconnect` and `destroy`, for its session and its state. */
   private binding?: Binding;
@@ -58,6 +68,8 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
   private hasUntrackedChanges: boolean;
   /** Some of those changes are local or imported, so no cache may have them. */
   private hasLocalChanges = false;
+  /** A binding has compared the Y.Doc with the edits that earlier pages have left in the store. */
+  private hasCheckedStore = false;
 
   constructor(
     private readonly client: Client,
@@ -134,7 +146,7 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     if (!this.options.awareness) this.awareness.destroy();
   };
 
-  protected computeState(): SessionState {
+  protected computeState(): YjsProviderState {
     const isChanging = this.phase !== "open" && listChangingTransactions(this.doc).length > 0;
     const isTracked = !this.hasUntrackedChanges && !isChanging;
     const { sync, subdocuments } = this.binding ?? {};
@@ -146,12 +158,25 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents> {
     state.isSaved &&= isTracked;
     if (this.phase === "destroyed") state.error ??= DESTROYED_ERROR;
     if (this.phase === "disconnected") state.error = undefined;
-    return state;
+    const isEditable = !this.options.readOnly && !state.error && !this.mayLoseTyping();
+    return { ...state, isEditable };
+  }
+
+  private mayLoseTyping(): boolean {
+    const { doc, binding } = this;
+    // Until the store is read, content of other clients can only be from a cache.
+    const hasCachedContent = doc.store.clients.size > Number(doc.store.clients.has(doc.clientID));
+    return (
+      (hasCachedContent && !this.hasCheckedStore && !binding?.sync.hasCheckedStore) ||
+      !!binding?.sync.losesTyping ||
+      !!binding?.subdocuments?.losesTyping
+    );
   }
 
   private closeBinding(nextPhase: typeof this.phase): void {
     const binding = this.phase === "open" ? this.binding : undefined;
     this.phase = nextPhase;
+    this.hasCheckedStore ||= !!binding?.sync.hasCheckedStore;
     binding?.sync.destroy();
     binding?.subdocuments?.destroy();
     if (nextPhase === "destroyed") this.closedInstances.destroy();

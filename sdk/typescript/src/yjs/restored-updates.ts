@@ -39,6 +39,10 @@ interface RestoredQueue {
  * deletes the parents that it finds empty.
  */
 export class RestoredUpdates {
+  /** An update that waits for the sync deletes content that the Y.Doc shows. Each release computes it. */
+  deletesShownContent = false;
+  /** A queue was added after the last release. */
+  hasNewQueue = false;
   private queues: RestoredQueue[] = [];
   /** The drafts of all queues, including the updates that have left them. */
   private readonly drafts = new IdSet();
@@ -80,6 +84,7 @@ export class RestoredUpdates {
       drafts,
       saved,
     });
+    this.hasNewQueue = true;
     return saved.promise;
   }
 
@@ -99,6 +104,18 @@ export class RestoredUpdates {
     }
     this.queues = this.queues.filter(({ updates }) => updates.length > 0);
     if (isSynced) this.queues.forEach((queue) => this.reportQueue(queue));
+    this.deletesShownContent = !this.selectShownDeletions().isEmpty;
+    this.hasNewQueue = false;
+  }
+
+  /** A queue with a refusal does not count. It may wait for ever, and its user has been told so. */
+  private selectShownDeletions(): IdSet {
+    const waiting = new IdSet();
+    for (const { updates } of this.queues.filter(({ refusal }) => !refusal))
+      for (const { changes } of updates) waiting.addAll(changes.deletions);
+    if (waiting.isEmpty) return waiting;
+    const { insertions, deletions } = getDocumentChanges(this.doc);
+    return waiting.intersect(insertions).subtract(deletions);
   }
 
   /** Returns each queue with which the Y.Doc has just the insertions that this queue's author saw last. */

@@ -59,6 +59,11 @@ export class Subdocument {
     return sync.hasUnsavedChanges || (hasPredecessor && !!sync.session.persistence?.isRestoring);
   }
 
+  /** See DocumentSync.losesTyping. */
+  get losesTyping(): boolean {
+    return !!this.sync?.losesTyping;
+  }
+
   /** It has a session that writes to the store. */
   get isStored(): boolean {
     return !!this.sync?.session.persistence;

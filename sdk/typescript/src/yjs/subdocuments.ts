@@ -32,6 +32,11 @@ export class Subdocuments {
     this.watchDocument(root);
   }
 
+  /** DocumentSync.losesTyping holds for an open instance, which is then not saved. */
+  get losesTyping(): boolean {
+    return [...this.busyChildren].some(({ losesTyping }) => losesTyping);
+  }
+
   /** Returns the state of the root document and all open instances together. */
   mergeState(rootState: SessionState): SessionState {
     const busyChildren = [...this.busyChildren];

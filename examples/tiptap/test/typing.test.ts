@@ -1,0 +1,84 @@
+import { join } from "node:path";
+import { Client } from "@bivane/client";
+import { YjsProvider } from "@bivane/client/yjs";
+import type { Browser, Page } from "playwright-core";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import * as Y from "yjs";
+import { createBrowserContext, launchBrowser, serveBundle } from "../../../web/testing/browser.ts";
+import { DevCluster } from "../../../web/testing/cluster.ts";
+
+let cluster: DevCluster;
+let browser: Browser;
+
+beforeAll(async () => {
+  cluster = await DevCluster.start(["--sites", "3"]);
+  browser = await launchBrowser();
+});
+afterAll(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+/** Opens the example, whose WebSockets work only while `network.isOnline` is set. */
+async function openExample(documentId: string, network = { isOnline: true }): Promise<Page> {
+  const pageUrl = await serveBundle(join(import.meta.dirname, ".."), "main.ts");
+  const page = await (await createBrowserContext(browser)).newPage();
+  await page.routeWebSocket(/./, (socket) => {
+    if (!network.isOnline) return socket.close();
+    const server = socket.connectToServer();
+    socket.onMessage((message) => network.isOnline && server.send(message));
+  });
+  const query = new URLSearchParams({ url: cluster.nodes[0]!.client_url, doc: documentId });
+  await page.goto(`${pageUrl}?${query}`);
+  await pollStatus(page).toBe("Saved");
+  await page.getByRole("textbox").focus();
+  return page;
+}
+
+function pollStatus(page: Page) {
+  return expect.poll(() => page.getByRole("status").textContent());
+}
+
+async function readStoredXml(documentId: string): Promise<string> {
+  const [client, doc] = [new Client({ urls: [cluster.nodes[1]!.client_url] }), new Y.Doc()];
+  onTestFinished(() => client.close());
+  await new YjsProvider(client, documentId, doc, { readOnly: true }).waitSynced();
+  return doc.getXmlFragment("default").toJSON();
+}
+
+test("emoji that share their high surrogate are stored as they are typed", async () => {
+  const page = await openExample("emoji");
+  const { keyboard } = page;
+  await keyboard.insertText("👍");
+  await page.evaluate(() => void window.example.editor.commands.setTextSelection(1));
+  for (const emoji of ["😁", "😂"]) await keyboard.insertText(emoji);
+  await keyboard.press("Backspace");
+  await keyboard.insertText("😃");
+  await pollStatus(page).toBe("Saved");
+  expect(await readStoredXml("emoji")).toBe("<paragraph>😁😃👍</paragraph>");
+});
+
+test("an offline page whose cache shows a block that it has replaced is read-only until the sync", async () => {
+  const network = { isOnline: true };
+  const page = await openExample("outdated", network);
+  await page.keyboard.type("draft");
+  await pollStatus(page).toBe("Saved");
+  // The cache misses all later changes, as when its disk is full.
+  await page.evaluate(() => window.example.cache.destroy());
+  await page.keyboard.type(" saved");
+  await pollStatus(page).toBe("Saved");
+  network.isOnline = false;
+  await page.keyboard.press("ControlOrMeta+Alt+1");
+  await expect.poll(() => page.locator("main h1").count()).toBe(1);
+
+  await page.reload();
+  await expect.poll(() => page.evaluate(() => window.example?.provider.state.pendingCount)).toBe(1);
+  const textbox = page.getByRole("textbox");
+  expect(await textbox.locator("p").textContent()).toBe("draft");
+  expect(await textbox.getAttribute("contenteditable")).toBe("false");
+  await pollStatus(page).toContain("read-only");
+  network.isOnline = true;
+  await pollStatus(page).toBe("Saved");
+  await textbox.click();
+  await page.keyboard.press("End");
+  await page.keyboard.type(" typed");
+  await pollStatus(page).toBe("Saved");
+  expect(await readStoredXml("outdated")).toBe('<heading level="1">draft saved typed</heading>');
+});
