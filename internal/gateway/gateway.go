@@ -22,6 +22,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/origin"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -78,6 +79,7 @@ type Gateway struct {
 	hub          *socket.Hub
 	documents    *httpapi.Handler
 	yjs          *room.Handler
+	compaction   *compaction.Handler
 	native       *native.Handler
 	shuttingDown atomic.Bool
 }
@@ -95,20 +97,24 @@ func New(config Config) (*Gateway, error) {
 	policy.DelayRefusal = g.delayOriginRefusal
 	g.Handler = policy.Wrap(http.HandlerFunc(g.routeRequest))
 	countError := registerMetrics(config.Registerer, g.hub)
+	g.compaction = compaction.New(compaction.Config{
+		Service: config.Service, Gate: config.Gate, CheckHealth: g.checkHealth, Logger: config.Logger, Registerer: config.Registerer,
+		RetryTimeout: config.YjsLimits.WithDefaults().RetryTimeout,
+	})
 	g.yjs = room.New(room.Config{
 		Service: config.Service, Verifier: config.Verifier, Gate: config.Gate, Hub: g.hub, CheckHealth: g.checkHealth,
 		CountError: countError, Logger: config.Logger, Registerer: config.Registerer, Limits: config.YjsLimits,
 		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections),
-		Queue:          config.YjsQueue, ClusterVersion: config.ClusterVersion,
+		Queue:          config.YjsQueue, Compaction: g.compaction, ClusterVersion: config.ClusterVersion,
 	})
 	g.yjs.StartReleaser()
 	g.documents = httpapi.New(httpapi.Config{
-		Yjs: g.yjs, Service: g.yjs.ClientService(), Verifier: config.Verifier, Gate: config.Gate, CountError: countError,
+		Yjs: g.compaction, Service: g.compaction.ClientService(), Verifier: config.Verifier, Gate: config.Gate, CountError: countError,
 	})
 	g.native = native.New(native.Config{
-		Service: g.yjs.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
+		Service: g.compaction.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
 		Gate: config.Gate, Sites: config.Sites, CheckHealth: g.checkHealth, CountError: countError,
-		Yjs: g.yjs, YjsMerger: g.yjs, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled,
+		Yjs: g.compaction, YjsMerger: g.compaction, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled,
 		ClusterVersion: config.ClusterVersion,
 	})
 	if config.HealthChanges != nil {
@@ -121,7 +127,7 @@ func New(config Config) (*Gateway, error) {
 // are served until the http.Server stops.
 func (g *Gateway) Shutdown(ctx context.Context) error {
 	g.shuttingDown.Store(true)
-	defer g.yjs.Shutdown(ctx)
+	defer g.compaction.Shutdown(ctx, g.yjs.Shutdown)
 	return g.hub.Shutdown(ctx)
 }
 

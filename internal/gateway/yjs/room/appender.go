@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -20,7 +21,7 @@ import (
 const (
 	retryDelay = 100 * time.Millisecond
 	// maxMergeBytes bounds the queued updates that are merged into one edit.
-	maxMergeBytes = largeInputBytes
+	maxMergeBytes = compaction.LargeInputBytes
 )
 
 // pendingEdit is an unacknowledged edit.

@@ -9,13 +9,11 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (
-	// maxSessionEntries bounds the Yjs clients in one presence. A browser tab announces its own
-	// state and relays those of the other tabs.
-	maxSessionEntries = 32
 	// maxMessageEntries bounds a client's message, which may echo every state of the document.
 	maxMessageEntries = 1 << 16
 	// renewalDelay lets clients that reconnect together share one renewal of the others' states.
@@ -28,23 +26,23 @@ var errAwarenessTooLarge = protocol.NewError(protocol.CodePresenceTooLarge,
 // announcement is a state that a connection publishes.
 type announcement struct {
 	yjs.AwarenessEntry
-	lease lease
+	lease yprotocol.Lease
 }
 
 // handleAwareness publishes the client's own states as the presence of its session. They reach all
 // clients, those of this gateway too, through the rooms' subscriptions.
 func (c *connection) handleAwareness(payload []byte) {
-	defer c.handler.admitInput(len(payload))()
+	defer c.handler.config.Compaction.AdmitInput(len(payload))()
 	if c.isRefused.Load() {
 		if entries, _ := yjs.ParseAwareness(payload, maxMessageEntries); len(entries) > 0 {
-			c.identity.setYjsClient(entries[0].Client)
+			c.identity.SetYjsClient(entries[0].Client)
 		}
 		return
 	}
 	c.room.mutex.Lock()
 	defer c.room.mutex.Unlock()
 	entries, err := yjs.FilterAwareness(payload, maxMessageEntries, func(entry yjs.AwarenessEntry) bool {
-		if c.identity.setYjsClient(entry.Client) && c.appender != nil && c.subject == "" {
+		if c.identity.SetYjsClient(entry.Client) && c.appender != nil && c.subject == "" {
 			c.session.SetClientName(strconv.FormatUint(entry.Client, 10))
 		}
 		return !c.isEcho(entry)
@@ -58,8 +56,8 @@ func (c *connection) handleAwareness(payload []byte) {
 // isEcho reports whether entry is another connection's state that the room has. A client sends back every
 // entry that it receives, so validating those would cost as much as members times changes.
 func (c *connection) isEcho(entry yjs.AwarenessEntry) bool {
-	state, found := c.room.awareness.states[entry.Client]
-	return found && entry.Clock <= state.Clock && c.member.announcements[entry.Client] == nil
+	clock, found := c.room.awareness.GetClock(entry.Client)
+	return found && entry.Clock <= clock && c.member.announcements[entry.Client] == nil
 }
 
 func (r *room) announceEntries(c *connection, entries []yjs.AwarenessEntry) {
@@ -80,19 +78,19 @@ func (r *room) admitEntry(c *connection, entry yjs.AwarenessEntry) bool {
 	if own, found := c.member.announcements[entry.Client]; found || entry.State == nil {
 		return found && (entry.Clock > own.Clock || entry.Clock == own.Clock && entry.State == nil)
 	}
-	if r.awareness.hasOtherOwner(entry.Client, c.subject) {
+	if r.awareness.HasOtherOwner(entry.Client, c.subject) {
 		return false
 	}
-	if state, found := r.awareness.states[entry.Client]; found {
-		return entry.Clock > state.Clock
+	if clock, found := r.awareness.GetClock(entry.Client); found {
+		return entry.Clock > clock
 	}
 	// Peers that saw a client leave ignore its state until its clock rises, and it reconnects with the
 	// same clock. A first announcement without a tombstone may be a reconnect too, because a room can be
 	// younger than the clients of other gateways.
-	removed, found := r.awareness.tombstones[entry.Client]
-	isStale := found && entry.Clock <= removed.clock
+	removedClock, found := r.awareness.GetRemovedClock(entry.Client)
+	isStale := found && entry.Clock <= removedClock
 	if isStale || !found && len(c.member.announcements) == 0 {
-		c.sendOwnRemoval(entry.Client, max(entry.Clock, removed.clock))
+		c.sendOwnRemoval(entry.Client, max(entry.Clock, removedClock))
 	}
 	return !isStale
 }
@@ -100,7 +98,7 @@ func (r *room) admitEntry(c *connection, entry yjs.AwarenessEntry) bool {
 func (r *room) replaceAnnouncement(c *connection, entry yjs.AwarenessEntry) {
 	m := &c.member
 	announced := m.announcements[entry.Client]
-	if entry.State == nil || announced == nil && len(m.announcements) >= maxSessionEntries {
+	if entry.State == nil || announced == nil && len(m.announcements) >= yprotocol.MaxSessionEntries {
 		m.withdrawAnnouncement(entry.Client)
 		return
 	}
@@ -110,13 +108,13 @@ func (r *room) replaceAnnouncement(c *connection, entry yjs.AwarenessEntry) {
 	}
 	entry.State = bytes.Clone(entry.State)
 	announced.AwarenessEntry = entry
-	announced.lease.renew()
+	announced.lease.Renew()
 	if len(m.announcements) == 1 && len(entry.State) < service.MaxPresenceBytes/2 {
 		return
 	}
 	// A relayed state that does not fit still arrives through its own tab's connection.
 	for client := range m.announcements {
-		if client != c.identity.yjsClient && len(m.encodePresence()) > service.MaxPresenceBytes {
+		if client != c.identity.GetYjsClient() && len(m.encodePresence()) > service.MaxPresenceBytes {
 			m.withdrawAnnouncement(client)
 		}
 	}
@@ -127,9 +125,9 @@ func (r *room) replaceAnnouncement(c *connection, entry yjs.AwarenessEntry) {
 }
 
 func (r *room) newAnnouncement(c *connection, client uint64) *announcement {
-	return &announcement{lease: lease{
-		timeout: r.handler.config.Limits.AwarenessTimeout, mutex: &r.mutex, requestRenewal: c.requestRenewal,
-		expire: func() {
+	return &announcement{lease: yprotocol.Lease{
+		Timeout: r.handler.config.Limits.AwarenessTimeout, Mutex: &r.mutex, RequestRenewal: c.requestRenewal,
+		Expire: func() {
 			c.member.withdrawAnnouncement(client)
 			c.session.SetPresence(c.member.encodePresence())
 		},
@@ -138,7 +136,7 @@ func (r *room) newAnnouncement(c *connection, client uint64) *announcement {
 
 func (m *member) withdrawAnnouncement(client uint64) {
 	if announced := m.announcements[client]; announced != nil {
-		announced.lease.stop()
+		announced.lease.Stop()
 		delete(m.announcements, client)
 	}
 }
@@ -159,7 +157,7 @@ func (c *connection) requestRenewal() {
 	if len(c.member.announcements) == 0 {
 		return
 	}
-	if own := c.member.announcements[c.identity.yjsClient]; own != nil {
+	if own := c.member.announcements[c.identity.GetYjsClient()]; own != nil {
 		c.sendOwnRemoval(own.Client, own.Clock)
 	}
 }
@@ -172,7 +170,7 @@ func (c *connection) sendOwnRemoval(client, clock uint64) {
 }
 
 func (r *room) applyPresence(presence map[string]*wire.Presence) {
-	changes, hasReconnect := r.awareness.applyPresence(presence)
+	changes, hasReconnect := r.awareness.ApplyPresence(presence)
 	r.broadcastAwareness(changes)
 	// A client that reconnects has removed the others' states, and ignores them until their clocks rise.
 	if hasReconnect && !r.isRenewalDue {
@@ -230,5 +228,5 @@ func (r *room) sendAwareness(c *connection, entries []yjs.AwarenessEntry) {
 func (r *room) answerAwarenessQuery(c *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	c.sendMessage(yjs.MessageAwareness, yjs.EncodeAwareness(r.awareness.listStates(c.sessionID)))
+	c.sendMessage(yjs.MessageAwareness, yjs.EncodeAwareness(r.awareness.ListStates(c.sessionID)))
 }

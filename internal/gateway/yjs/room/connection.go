@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"hash/maphash"
 	"net/http"
 	"strings"
 	"sync"
@@ -19,6 +18,8 @@ import (
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/upload"
+	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -39,7 +40,7 @@ type connection struct {
 	openedAt time.Time
 	// sentAt is the time.Duration from openedAt to the last message.
 	sentAt   atomic.Int64
-	identity clientIdentity
+	identity *yprotocol.ClientIdentity
 	// isRefused is set from a terminal error, or an expiry during a transfer, until the socket closes. Messages have no effect meanwhile.
 	isRefused     atomic.Bool
 	warnedCodes   sync.Map
@@ -63,15 +64,9 @@ type connection struct {
 	member member
 }
 
-func (h *Handler) newConnection(roomName string) *connection {
-	return &connection{handler: h, openedAt: time.Now(), identity: clientIdentity{
-		requestHash: maphash.String(h.refusals.seed, roomName), isKnown: make(chan struct{}),
-	}}
-}
-
 // ServeSocket serves the WebSocket handshake for a percent-encoded document ID.
 func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID string) {
-	c := h.newConnection(escapedID)
+	c := &connection{handler: h, openedAt: time.Now(), identity: h.refusals.NewIdentity(escapedID)}
 	// A browser cannot read the status of a refused handshake, so refusals are close codes.
 	var err error
 	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain, AcceptsAnySubprotocol: true, DrainsInput: true}); err != nil {
@@ -81,9 +76,9 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	if socket.HasStrayPercent(escapedID) {
 		idFailure = protocol.NewError(protocol.CodeInvalidDocumentID, "the room name is not percent-encoded; pass it through encodeURIComponent")
 	}
-	query, queryFailure := parseParameters(r.URL.RawQuery)
-	c.hasTokenInURL, c.isSingleProvider = query.token != "", query.isSingleProvider
-	c.token = strings.Clone(cmp.Or(auth.GetBearerToken(r), query.token))
+	query, queryFailure := yprotocol.ParseParameters(r.URL.RawQuery)
+	c.hasTokenInURL, c.isSingleProvider = query.Token != "", query.IsSingleProvider
+	c.token = strings.Clone(cmp.Or(auth.GetBearerToken(r), query.Token))
 	// An unhealthy node may have a wrong clock, so its refusal of a token is not final.
 	healthFailure := h.config.CheckHealth()
 	grant, tokenFailure := h.config.Verifier.Authorize(c.token, documentID, auth.Read)
@@ -96,7 +91,7 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 		c.socket.Serve(c)
 		return
 	}
-	c.openDocument(documentID, grant, query.keepsDeleted)
+	c.openDocument(documentID, grant, query.KeepsDeleted)
 }
 
 func (c *connection) handleDrain() {
@@ -122,9 +117,9 @@ func (c *connection) joinRoom(options service.OpenOptions) {
 	options.ClientID, options.SkipHistory, options.IgnoresPresence = c.sessionID, true, true
 	if options.Editor {
 		h.writerCount.Add(1)
-		h.compactor.addWriter(options.DocumentID)
+		h.config.Compaction.AddWriter(options.DocumentID)
 		// This precedes the linearizable read, so sync step 2 has the author's earlier edits.
-		c.appender, c.sequencer = newAppender(c, getAppendFlags(options.KeepsDeleted)), newSequencer(c)
+		c.appender, c.sequencer = newAppender(c, compaction.GetAppendFlags(options.KeepsDeleted)), newSequencer(c)
 	}
 	c.room.addMember(c)
 	c.session = h.config.Service.Open(options, &connectionListener{connection: c})
@@ -148,12 +143,13 @@ func (c *connection) HandleEnd(err error) {
 	result := c.handOverUpdates()
 	c.closeAfterEnd(err)
 	c.finishWriting(result)
-	c.handler.compactor.removeWriter(c.room.documentID)
+	c.handler.config.Compaction.RemoveWriter(c.room.documentID)
 }
 
 func (c *connection) closeAfterEnd(err error) {
 	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
-		c.closeWithCode(terminalCloseBase+http.StatusBadRequest, newViolation(err))
+		failure := newViolation(err)
+		c.closeWithCode(yprotocol.GetTerminalCloseCode(failure), failure)
 	} else if errors.Is(err, capacity.ErrNoMemory) {
 		c.closeWithError(capacity.ErrNoMemory)
 	} else {
@@ -218,7 +214,7 @@ func (c *connection) handleStep1(payload []byte) *protocol.Error {
 	if isOversized {
 		payload = yjs.StateVector{}.Encode()
 	}
-	release := c.handler.admitInput(len(payload))
+	release := c.handler.config.Compaction.AdmitInput(len(payload))
 	vector, err := yjs.ParseStateVector(payload)
 	release()
 	if err != nil {
@@ -253,7 +249,7 @@ func (c *connection) handleUpdate(messageType yjs.MessageType, payload []byte) *
 // subtractStored returns the part of an update that the room lacks. It never waits for the room to load, because a close
 // would discard the messages behind this one.
 func (c *connection) subtractStored(payload []byte) (*yjs.Update, error) {
-	defer c.handler.admitInput(len(payload))()
+	defer c.handler.config.Compaction.AdmitInput(len(payload))()
 	update, err := yjs.ParseClientUpdate(payload)
 	if err != nil {
 		return nil, err

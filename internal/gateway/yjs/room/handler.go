@@ -1,8 +1,7 @@
-// Package room serves the y-websocket protocol and compacts Yjs documents.
+// Package room serves the y-websocket clients of a gateway, and the sessions of other Yjs clients.
 //
-// Each edit and the snapshot of such a document is one Yjs v1 update. A gateway holds one room per
-// open document: the merge of its committed edits, and nothing else. State vectors and deliveries
-// come from that state, so neither is ever ahead of what is stored.
+// A gateway holds one room per open document: the merge of its committed edits, and nothing else. State vectors
+// and deliveries come from that state, so neither is ever ahead of what is stored.
 //
 // The protocol has no acks. An update is therefore stored or its connection is closed, and the
 // client then sends it again in answer to the next state vector. A client may not return, so a connection
@@ -23,31 +22,21 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/version"
-	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
-	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-const (
-	// largeInputBytes is the size above which decoding an input takes one of maxLargeInputs slots.
-	// The decoded form can be 30 times as large as the input, and its size is known only afterwards.
-	largeInputBytes = 64 << 10
-	maxLargeInputs  = 2
-	maxIdleAuthors  = 1 << 16
-)
+const maxIdleAuthors = 1 << 16
 
-var (
-	errCancelled    = protocol.NewError(protocol.CodeUnavailable, "the request was cancelled")
-	errShuttingDown = protocol.NewError(protocol.CodeShuttingDown, "the node is shutting down")
-)
+var errShuttingDown = protocol.NewError(protocol.CodeShuttingDown, "the node is shutting down")
 
 // Config holds the dependencies of a Handler. All are goroutine-safe.
 type Config struct {
@@ -55,6 +44,7 @@ type Config struct {
 	Verifier    *auth.Verifier
 	Gate        *capacity.Gate
 	Hub         *socket.Hub
+	Compaction  *compaction.Handler
 	CheckHealth func() *protocol.Error
 	CountError  func(*protocol.Error)
 	Logger      *slog.Logger
@@ -62,7 +52,7 @@ type Config struct {
 	Limits      Limits
 	// MaxConnections is the limit of Hub.
 	MaxConnections int
-	// Queue and ClusterVersion are required only for ServeSocket, StartReleaser and Shutdown.
+	// Queue must have no other pending.Releaser than that of the Handler.
 	Queue          *pending.Queue
 	ClusterVersion *version.Gate
 }
@@ -89,21 +79,14 @@ type Handler struct {
 	config  Config
 	metrics metrics
 	// ctx ends with Shutdown.
-	ctx         context.Context
-	cancel      context.CancelFunc
-	largeInputs chan struct{}
-	histories   historyQueue
-	releaser    sync.WaitGroup
+	ctx      context.Context
+	cancel   context.CancelFunc
+	releaser sync.WaitGroup
 	// roomBytes is the memory of all rooms.
 	roomBytes atomic.Int64
 	// writerCount counts the connections that may still add an entry to the queue.
 	writerCount atomic.Int64
-	compactor   *compactor
-	merger      *merger
-	eraser      *eraser
-	refusals    *refusals
-	// markings is indexed by document ID.
-	markings singleflight.Group
+	refusals    *yprotocol.RefusalLimiter
 	// unfinishedDownloads holds the start of each client's first transfer since its last complete one.
 	unfinishedDownloads *lru.Cache[downloadKey, time.Time]
 
@@ -126,32 +109,33 @@ type author struct {
 	historyID uint64
 }
 
-// New returns a Handler.
-func New(config Config) *Handler {
-	config.Limits.KeepaliveInterval = cmp.Or(config.Limits.KeepaliveInterval, 20*time.Second)
-	config.Limits.AwarenessTimeout = cmp.Or(config.Limits.AwarenessTimeout, 30*time.Second)
-	config.Limits.RefusalDelay = cmp.Or(config.Limits.RefusalDelay, 10*time.Second)
-	config.Limits.DownloadTimeout = cmp.Or(config.Limits.DownloadTimeout, 25*time.Second)
-	config.Limits.RetryTimeout = cmp.Or(config.Limits.RetryTimeout, time.Minute)
-	h := &Handler{
-		config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}, refusals: newRefusals(),
-		largeInputs: make(chan struct{}, maxLargeInputs), histories: historyQueue{gate: config.Gate},
+// WithDefaults returns the limits with the default in each zero field.
+func (l Limits) WithDefaults() Limits {
+	return Limits{
+		KeepaliveInterval: cmp.Or(l.KeepaliveInterval, 20*time.Second), AwarenessTimeout: cmp.Or(l.AwarenessTimeout, 30*time.Second),
+		RefusalDelay: cmp.Or(l.RefusalDelay, 10*time.Second), DownloadTimeout: cmp.Or(l.DownloadTimeout, 25*time.Second),
+		RetryTimeout: cmp.Or(l.RetryTimeout, time.Minute),
 	}
+}
+
+// New returns a Handler, which stores no queued update until StartReleaser.
+func New(config Config) *Handler {
+	config.Limits = config.Limits.WithDefaults()
+	h := &Handler{config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.compactor, h.merger, h.eraser = newCompactor(h), newMerger(h), newEraser(h)
+	h.refusals = yprotocol.NewRefusalLimiter(config.Limits.RefusalDelay, config.MaxConnections, h.ctx.Done())
 	h.metrics = registerMetrics(h)
 	return h
 }
 
-// Shutdown waits until the updates of the closed connections are stored or lack a dependency and the pending
-// compactions have ended, or until ctx ends. The remaining updates are in the queue after WaitForHandovers.
+// Shutdown waits until the updates of the closed connections are stored or lack a dependency, or until ctx
+// ends. The remaining updates are in the queue after WaitForHandovers.
 func (h *Handler) Shutdown(ctx context.Context) {
 	defer h.releaser.Wait()
 	defer h.cancel()
 	defer context.AfterFunc(ctx, h.cancel)()
-	defer h.compactor.waitForWorkers()
 	h.mutex.Lock()
 	rooms := slices.Collect(maps.Keys(h.unreleasedRooms))
 	h.mutex.Unlock()
@@ -218,44 +202,6 @@ func (h *Handler) releaseAuthor(key authorKey, released author) {
 // generateClientID returns 80 random bits. The ID is stored with every edit, so it is short.
 func generateClientID() string {
 	return "y-" + rand.Text()[:16]
-}
-
-// admitInput waits until an input of byteCount may be decoded.
-func (h *Handler) admitInput(byteCount int) (release func()) {
-	release, _ = h.admitRequestInput(context.Background(), byteCount) // It fails only with its context.
-	return release
-}
-
-// admitRequestInput is admitInput within the shared deadline of ctx.
-func (h *Handler) admitRequestInput(ctx context.Context, byteCount int) (release func(), failure *protocol.Error) {
-	if byteCount <= largeInputBytes {
-		return func() {}, nil
-	}
-	ctx, cancel := limitWait(ctx)
-	defer cancel()
-	select {
-	case h.largeInputs <- struct{}{}:
-		return func() { <-h.largeInputs }, nil
-	case <-ctx.Done():
-		return nil, errDeadlineExceeded
-	}
-}
-
-func (h *Handler) submitRequest(ctx context.Context, documentID string, request *wire.Request) (*wire.Response, *protocol.Error) {
-	if failure := applyDeadline(ctx, request); failure != nil {
-		return nil, failure
-	}
-	if deadline := getDeadline(ctx); deadline != nil {
-		defer func(submittedAt time.Time) { deadline.submittedDuration += time.Since(submittedAt) }(time.Now())
-	}
-	responses := make(chan *wire.Response, 1)
-	h.config.Service.Submit(documentID, request, func(response *wire.Response) { responses <- response })
-	select {
-	case response := <-responses:
-		return response, problem.FromWire(response.Error)
-	case <-ctx.Done():
-		return nil, errCancelled
-	}
 }
 
 // notifyReceiver wakes the receiver of signal, which has a capacity of 1. It does not block.

@@ -5,9 +5,8 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 )
 
@@ -32,7 +31,7 @@ func (c *connection) handOverUpdates() handover {
 	c.socket.EndInput()
 	c.storeReadyUpdates()
 	entry := &pending.Entry{
-		DocumentID: c.room.documentID, Subject: c.subject, IsBot: c.isBot, KeepsDeleted: c.appender.flags == getAppendFlags(true),
+		DocumentID: c.room.documentID, Subject: c.subject, IsBot: c.isBot, KeepsDeleted: c.appender.flags == compaction.GetAppendFlags(true),
 		ClosedAt: time.Now(), Backlog: c.sequencer.takeBacklog(),
 	}
 	c.appender.recordHistory(c.room.inbox.historyID.Load())
@@ -110,34 +109,16 @@ func waitUntil(ctx context.Context, condition func() bool) {
 // StartReleaser stores the entries of Config.Queue until Shutdown.
 func (h *Handler) StartReleaser() {
 	releaser := pending.NewReleaser(h.config.Queue, pending.Fabric{
-		Service: h.config.Service, CanPark: h.config.ClusterVersion.IsFinalized, AppendToFull: h.appendToFullDocument,
+		Service: h.config.Service, CanPark: h.config.ClusterVersion.IsFinalized,
+		AppendToFull: func(ctx context.Context, entry *pending.Entry, historyID uint64, update []byte) *protocol.Error {
+			return h.config.Compaction.AppendToFullDocument(ctx, httpapi.Target{
+				DocumentID: entry.DocumentID, HistoryID: historyID, Subject: entry.Subject, IsBot: entry.IsBot, KeepsDeleted: entry.KeepsDeleted,
+			}, update)
+		},
 		OnAppend: func(documentID string) {
-			h.compactor.addWriter(documentID)
-			h.compactor.removeWriter(documentID)
+			h.config.Compaction.AddWriter(documentID)
+			h.config.Compaction.RemoveWriter(documentID)
 		},
 	})
 	h.releaser.Go(func() { releaser.Run(h.ctx) })
-}
-
-// appendToFullDocument implements pending.Fabric.AppendToFull.
-func (h *Handler) appendToFullDocument(ctx context.Context, entry *pending.Entry, historyID uint64, update []byte) *protocol.Error {
-	memory := h.newHistoryMemory()
-	defer memory.Release()
-	loaded, failure := h.loadHistory(ctx, historyRead{
-		documentID: entry.DocumentID, historyID: historyID, memory: memory, keepsDeleted: entry.KeepsDeleted, first: &wire.Read{Create: historyID == 0},
-	})
-	if failure != nil {
-		return failure
-	}
-	request, _, failure := loaded.planUpdate(yjs.ParseValidUpdate(update))
-	if request == nil {
-		return failure
-	}
-	_, failure = h.submitAppend(ctx, httpapi.Target{DocumentID: entry.DocumentID, Subject: entry.Subject, IsBot: entry.IsBot}, loaded, request)
-	loaded.document = yjs.Document{}
-	memory.Release()
-	if failure == nil {
-		h.compactor.compactFullDocument(entry.DocumentID)
-	}
-	return failure
 }

@@ -117,7 +117,7 @@ type connectionListener struct {
 func (l *connectionListener) HandleOpened(head *wire.Page, _ service.RouteStatistics) {
 	l.isOpened = true
 	if l.appender != nil {
-		l.handler.markYjsDocument(l.room.documentID, head)
+		l.handler.config.Compaction.MarkYjsDocument(l.room.documentID, head)
 	}
 	l.room.inbox.updateEvents(func(pending *events) {
 		if pending.memberHeads == nil {

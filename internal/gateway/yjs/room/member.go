@@ -93,7 +93,7 @@ func (r *room) synchronizeMember(c *connection) {
 	case isNew && r.isOutdated(m.head):
 		r.closeMembers(protocol.NewError(protocol.CodeHistoryChanged, "the document's content was replaced"))
 		return
-	case r.history.seq < m.head.Seq:
+	case r.merged.Seq < m.head.Seq:
 		return
 	case isNew:
 		m.isCurrent, r.hadCurrentMember = true, true
@@ -102,7 +102,7 @@ func (r *room) synchronizeMember(c *connection) {
 	}
 	// Step 1 comes first, so that a client has sent its offline edits before it reports "synced".
 	if isNew && c.appender != nil {
-		c.sendMessage(yjs.MessageSyncStep1, r.history.document.StateVector().Encode())
+		c.sendMessage(yjs.MessageSyncStep1, r.merged.Content.StateVector().Encode())
 	}
 	if m.requested != nil {
 		answer := transfer{messageType: yjs.MessageSyncStep2, update: r.encodeDifference(m.requested)}
@@ -113,14 +113,14 @@ func (r *room) synchronizeMember(c *connection) {
 		m.requested, m.isSynchronized = nil, true
 	}
 	if isNew {
-		r.sendAwareness(c, r.awareness.listStates(c.sessionID))
+		r.sendAwareness(c, r.awareness.ListStates(c.sessionID))
 	}
 }
 
 // encodeDifference returns the whole document to a client that has nothing or lacks a lot. That
 // encoding is shared, so many such clients cost no more memory than one.
 func (r *room) encodeDifference(vector yjs.StateVector) []byte {
-	document := &r.history.document
+	document := &r.merged.Content
 	if len(vector) > 0 {
 		if difference := document.EncodeDifference(vector); len(difference) <= maxDifferenceBytes {
 			return difference
@@ -142,7 +142,7 @@ func (r *room) sendToMember(c *connection, messageType yjs.MessageType, payload 
 // sendParts is sendToMember for an encoded message.
 func (r *room) sendParts(c *connection, parts ...[]byte) {
 	if !c.sendParts(parts...) && c.member.suspended == nil {
-		c.member.suspended = r.history.document.StateVector()
+		c.member.suspended = r.merged.Content.StateVector()
 	}
 }
 
@@ -167,7 +167,7 @@ func (r *room) sendMissed(c *connection, messageType yjs.MessageType) {
 	if messageType == yjs.MessageSyncStep2 || c.member.isSynchronized && !bytes.Equal(difference, emptyUpdate) {
 		r.sendUpdate(c, transfer{messageType: messageType, update: difference})
 	}
-	r.sendAwareness(c, append(r.awareness.listStates(c.sessionID), r.awareness.listRemovals()...))
+	r.sendAwareness(c, append(r.awareness.ListStates(c.sessionID), r.awareness.ListRemovals()...))
 }
 
 func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	compactions, invalidEdits prometheus.Counter
+	invalidEdits prometheus.Counter
 }
 
 func registerMetrics(h *Handler) metrics {
@@ -22,18 +22,12 @@ func registerMetrics(h *Handler) metrics {
 		Name: "bivane_yjs_memory_bytes", Help: "Estimated memory of the documents that y-websocket clients have open.",
 	}, func() float64 { return float64(h.roomBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "bivane_yjs_pending_compactions", Help: "Documents whose last writer has left and whose deleted content may still be stored.",
-	}, func() float64 { return float64(h.compactor.countPending()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bivane_yjs_delayed_refusals", Help: "Connections of y-websocket clients that wait for a repeated refusal.",
-	}, func() float64 { return float64(h.refusals.delayedCount.Load()) })
+	}, func() float64 { return float64(h.refusals.CountDelayed()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bivane_yjs_queued_connections", Help: "Closed y-websocket connections whose updates wait in this node's store.",
 	}, func() float64 { return float64(h.config.Queue.CountEntries()) })
 	return metrics{
-		compactions: factory.NewCounter(prometheus.CounterOpts{
-			Name: "bivane_yjs_compactions_total", Help: "Snapshots that this node wrote for Yjs documents.",
-		}),
 		invalidEdits: factory.NewCounter(prometheus.CounterOpts{
 			Name: "bivane_yjs_invalid_edits_total",
 			Help: "Stored edits that were withheld from y-websocket clients because they are not Yjs updates.",

@@ -5,8 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -19,7 +22,7 @@ type nativeSession struct {
 	referenceCount atomic.Int64
 
 	mutex    sync.Mutex
-	presence lease
+	presence yprotocol.Lease
 }
 
 // OpenSession is Service.Open for a Yjs client of the native protocol. It calls
@@ -29,16 +32,16 @@ func (h *Handler) OpenSession(options service.OpenOptions, listener service.List
 		listener = markingListener{listener, h, options.DocumentID}
 	}
 	s := &nativeSession{Session: h.config.Service.Open(options, listener), handler: h, options: options}
-	s.presence = lease{
-		timeout: h.config.Limits.AwarenessTimeout, mutex: &s.mutex,
-		requestRenewal: func() {
+	s.presence = yprotocol.Lease{
+		Timeout: h.config.Limits.AwarenessTimeout, Mutex: &s.mutex,
+		RequestRenewal: func() {
 			listener.HandlePresence([]*wire.Presence{{ClientId: options.ClientID, Subject: options.Subject, Removed: true}})
 		},
-		expire: func() { s.Session.SetPresence(nil) },
+		Expire: func() { s.Session.SetPresence(nil) },
 	}
 	s.referenceCount.Store(1)
 	if options.Editor {
-		h.compactor.addWriter(options.DocumentID)
+		h.config.Compaction.AddWriter(options.DocumentID)
 	}
 	return s
 }
@@ -50,7 +53,7 @@ func (s *nativeSession) Append(edits *wire.Append, done func(*wire.Response)) {
 		done(&wire.Response{Error: refusal})
 		return
 	}
-	edits.Edits, edits.Flags = edits.Edits[:validCount], getAppendFlags(s.options.KeepsDeleted)
+	edits.Edits, edits.Flags = edits.Edits[:validCount], compaction.GetAppendFlags(s.options.KeepsDeleted)
 	s.referenceCount.Add(1)
 	s.Session.Append(edits, func(response *wire.Response) {
 		response.Error = cmp.Or(response.Error, refusal)
@@ -61,7 +64,7 @@ func (s *nativeSession) Append(edits *wire.Append, done func(*wire.Response)) {
 
 func (s *nativeSession) countValidEdits(edits [][]byte) (int, *wire.Error) {
 	for index, data := range edits {
-		release := s.handler.admitInput(len(data))
+		release := s.handler.config.Compaction.AdmitInput(len(data))
 		_, err := yjs.ParseClientUpdate(data)
 		release()
 		if err != nil && len(data) > 0 {
@@ -75,9 +78,9 @@ func (s *nativeSession) SetPresence(data []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if data == nil {
-		s.presence.stop()
+		s.presence.Stop()
 	} else {
-		s.presence.renew()
+		s.presence.Renew()
 	}
 	s.Session.SetPresence(data)
 }
@@ -85,13 +88,29 @@ func (s *nativeSession) SetPresence(data []byte) {
 func (s *nativeSession) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.presence.stop()
+	s.presence.Stop()
 	s.Session.Close()
 	s.releaseReference()
 }
 
 func (s *nativeSession) releaseReference() {
 	if s.referenceCount.Add(-1) == 0 && s.options.Editor {
-		s.handler.compactor.removeWriter(s.options.DocumentID)
+		s.handler.config.Compaction.RemoveWriter(s.options.DocumentID)
 	}
+}
+
+// markingListener is the listener of a Yjs writer of the native protocol.
+type markingListener struct {
+	service.Listener
+	handler    *Handler
+	documentID string
+}
+
+func (l markingListener) HandleOpened(head *wire.Page, route service.RouteStatistics) {
+	l.handler.config.Compaction.MarkYjsDocument(l.documentID, head)
+	l.Listener.HandleOpened(head, route)
+}
+
+func (l markingListener) HandlePresenceRefusal(failure *protocol.Error) {
+	service.ReportPresenceRefusal(l.Listener, failure)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -73,21 +74,21 @@ func (o *overflow) addEdits(edits [][]byte) {
 
 func (o *overflow) storeUpdates() *protocol.Error {
 	c := o.appender.connection
-	release := c.handler.admitInput(protocol.MaxDocumentBytes)
-	cloned := c.room.cloneHistory()
+	release := c.handler.config.Compaction.AdmitInput(protocol.MaxDocumentBytes)
+	cloned := c.room.cloneDocument()
 	updates := make([]*yjs.Update, len(o.edits))
 	for index, data := range o.edits {
 		updates[index] = yjs.ParseValidUpdate(data)
 	}
-	request, failure := cloned.planAppend(updates...)
+	request, failure := cloned.PlanAppend(updates...)
 	release()
 	if failure != nil || bytes.Equal(request.Edits[0], emptyUpdate) {
 		return failure
 	}
-	storedBytes := cloned.storedBytes + len(request.Edits[0])
+	storedBytes := cloned.StoredBytes + len(request.Edits[0])
 	failure = o.appender.appendSynchronously(request)
 	if failure == nil && storedBytes > protocol.MaxDocumentBytes {
-		c.handler.compactor.compactFullDocument(c.room.documentID)
+		c.handler.config.Compaction.CompactFullDocument(c.room.documentID)
 	}
 	return failure
 }
@@ -113,10 +114,10 @@ func (a *appender) renewAuthor() {
 	a.firstClientSeq = 1
 }
 
-func (r *room) cloneHistory() *history {
+func (r *room) cloneDocument() *compaction.MergedDocument {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	clone := r.history
-	clone.document = *r.history.document.Clone()
+	clone := r.merged
+	clone.Content = *r.merged.Content.Clone()
 	return &clone
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -56,11 +58,11 @@ type room struct {
 	// admittedBytes is the part of memory for which the budget had room.
 	admittedBytes int
 
-	mutex   sync.Mutex
-	history history
+	mutex  sync.Mutex
+	merged compaction.MergedDocument
 	// head is the document's state when the subscription opened, or nil until then.
 	head      *wire.Page
-	awareness awarenessTable
+	awareness yprotocol.AwarenessTable
 	members   map[*connection]struct{}
 	// joining holds the members that have their head and are not current yet.
 	joining          map[*connection]struct{}
@@ -79,9 +81,9 @@ func newRoom(h *Handler, documentID string) *room {
 	r := &room{
 		handler: h, documentID: documentID,
 		released: make(chan struct{}), loadEnded: make(chan struct{}),
-		awareness: newAwarenessTable(h.config.Limits.AwarenessTimeout), members: map[*connection]struct{}{},
+		awareness: yprotocol.NewAwarenessTable(h.config.Limits.AwarenessTimeout), members: map[*connection]struct{}{},
 		bytesUntilCheck: minSavingBytes,
-		history:         history{document: yjs.Document{Yield: slice.YieldIfExpired}},
+		merged:          compaction.MergedDocument{Content: yjs.Document{Yield: slice.YieldIfExpired}},
 		joining:         map[*connection]struct{}{}, memory: h.config.Gate.NewReservation(admission.Read),
 	}
 	r.inbox.tasks, r.inbox.process = &h.config.Gate.Tasks, r.processInbox
@@ -123,7 +125,7 @@ func (r *room) processInbox() {
 
 // openSubscription opens a viewer session, which neither creates the document nor affects its placement.
 func (r *room) openSubscription() {
-	options := service.OpenOptions{DocumentID: r.documentID, ClientID: generateClientID(), After: r.history.seq}
+	options := service.OpenOptions{DocumentID: r.documentID, ClientID: generateClientID(), After: r.merged.Seq}
 	r.subscription = r.handler.config.Service.Open(options, &r.inbox)
 }
 
@@ -149,21 +151,21 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 	if r.isCreated && r.subscription == nil {
 		r.openSubscription()
 	}
-	isAdmitted := r.head != nil && r.history.seq >= r.head.Seq
+	isAdmitted := r.head != nil && r.merged.Seq >= r.head.Seq
 	if batch.pageBytes > largeBatchBytes {
 		isAdmitted = r.reservePages(batch.pageBytes) || isAdmitted
-		defer r.handler.admitInput(batch.pageBytes)()
+		defer r.handler.config.Compaction.AdmitInput(batch.pageBytes)()
 	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var worker *capacity.Worker
-	if batch.pageBytes > largeInputBytes || len(r.joining)+len(batch.memberHeads) > 1 {
+	if batch.pageBytes > compaction.LargeInputBytes || len(r.joining)+len(batch.memberHeads) > 1 {
 		worker = r.handler.config.Gate.NewWorker(admission.Read)
 	}
 	for _, head := range batch.memberHeads {
 		if r.head == nil || head.HistoryId == r.head.HistoryId {
-			r.history.applyFlags(head.Flags & wire.FlagKeepDeleted)
+			r.merged.ApplyFlags(head.Flags & wire.FlagKeepDeleted)
 		}
 	}
 	for _, page := range batch.pages {
@@ -202,12 +204,12 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 
 // hasReachedHead reports whether the room has every edit that preceded its subscription. It requires room.mutex.
 func (r *room) hasReachedHead() bool {
-	return r.head != nil && r.history.seq >= r.inbox.headSeq.Load()
+	return r.head != nil && r.merged.Seq >= r.inbox.headSeq.Load()
 }
 
 func (r *room) applyPage(page *wire.Page, worker *capacity.Worker) {
-	previousCount := r.history.invalidCount
-	r.history.applyPage(page, worker, func(entry *wire.Edit, _, added *yjs.Update) {
+	previousCount := r.merged.InvalidCount
+	r.merged.ApplyPage(page, worker, func(entry *wire.Edit, _, added *yjs.Update) {
 		if added == nil || added.IsEmpty() {
 			return
 		}
@@ -216,11 +218,11 @@ func (r *room) applyPage(page *wire.Page, worker *capacity.Worker) {
 		r.bytesUntilCheck -= added.CountDeletions(r.bytesUntilCheck)
 	})
 	r.bytesUntilCheck = max(r.bytesUntilCheck-page.SizeVT(), 0)
-	if addedCount := r.history.invalidCount - previousCount; addedCount > 0 {
+	if addedCount := r.merged.InvalidCount - previousCount; addedCount > 0 {
 		r.handler.metrics.invalidEdits.Add(float64(addedCount))
 		if previousCount == 0 {
 			r.handler.config.Logger.Warn("an edit is not a Yjs update, so y-websocket clients do not receive it",
-				"document_id", r.documentID, "seq", r.history.firstInvalidSeq)
+				"document_id", r.documentID, "seq", r.merged.FirstInvalidSeq)
 		}
 	}
 	r.scheduleCompaction()
@@ -229,7 +231,7 @@ func (r *room) applyPage(page *wire.Page, worker *capacity.Worker) {
 // isOutdated reports whether head, which a member has read, has content that the room's subscription
 // will not deliver: that of another history, or of an application's snapshot that was not appended.
 func (r *room) isOutdated(head *wire.Page) bool {
-	return head.HistoryId != r.head.HistoryId || head.SnapshotIndex > r.head.SnapshotIndex && r.history.invalidCount > 0
+	return head.HistoryId != r.head.HistoryId || head.SnapshotIndex > r.head.SnapshotIndex && r.merged.InvalidCount > 0
 }
 
 func (r *room) closeMembers(failure *protocol.Error) {
@@ -253,7 +255,7 @@ func (r *room) closeMember(c *connection, failure *protocol.Error) {
 // sendKeepalives sends empty awareness updates, because the client does not see WebSocket pings.
 func (r *room) sendKeepalives() {
 	now, interval := time.Now(), r.handler.config.Limits.KeepaliveInterval
-	r.awareness.expireTombstones(now)
+	r.awareness.ExpireTombstones(now)
 	delay := interval
 	for c := range r.members {
 		if remaining := interval + time.Duration(c.sentAt.Load()) - now.Sub(c.openedAt); remaining > 0 {

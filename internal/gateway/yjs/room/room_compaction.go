@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/format/wire"
 )
 
 const (
@@ -36,10 +35,9 @@ func (r *room) runCompaction() {
 		return
 	}
 	r.mutex.Lock()
-	seq := r.history.seq
+	seq := r.merged.Seq
 	r.mutex.Unlock()
 	failure := r.compactDocument()
-	r.handler.compactor.reportFailure(r.documentID, failure)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if failure.GetRetryable() {
@@ -47,7 +45,7 @@ func (r *room) runCompaction() {
 		time.AfterFunc(roomCompactionRetryDelay, r.runCompaction)
 		return
 	}
-	if r.isCompactionDue = false; r.history.seq > seq {
+	if r.isCompactionDue = false; r.merged.Seq > seq {
 		r.scheduleCompaction()
 	}
 }
@@ -58,18 +56,17 @@ func (r *room) compactDocument() *protocol.Error {
 		return nil
 	}
 	// A current subscriber is not told when another gateway compacts the document.
-	h := r.handler
-	response, failure := h.submitRequest(h.ctx, r.documentID, wire.NewLocateRequest())
-	storedBytes := int(response.GetLocation().GetSizeBytes())
-	if failure == nil && storedBytes-snapshotBytes >= getRequiredSaving(snapshotBytes)/2 {
-		storedBytes, failure = snapshotBytes, h.compactor.compactDocument(r.documentID, compactIfChanged)
-	}
+	minBytes := snapshotBytes + getRequiredSaving(snapshotBytes)/2
+	storedBytes, failure := r.handler.config.Compaction.CompactIfStoring(r.documentID, minBytes)
 	if failure != nil {
 		return failure
 	}
+	if storedBytes >= minBytes {
+		storedBytes = snapshotBytes
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.history.storedBytes = max(r.history.storedBytes-previousBytes, 0) + storedBytes
+	r.merged.StoredBytes = max(r.merged.StoredBytes-previousBytes, 0) + storedBytes
 	return nil
 }
 
@@ -77,11 +74,11 @@ func (r *room) compactDocument() *protocol.Error {
 func (r *room) estimateSnapshot() (snapshotBytes, storedBytes int, isDue bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	storedBytes = r.history.storedBytes
-	if r.bytesUntilCheck > 0 || storedBytes < minSavingBytes || !r.hadWriter || !r.history.isCompactable() || r.failure.Load() != nil {
+	storedBytes = r.merged.StoredBytes
+	if r.bytesUntilCheck > 0 || storedBytes < minSavingBytes || !r.hadWriter || !r.merged.IsCompactable() || r.failure.Load() != nil {
 		return 0, 0, false
 	}
-	snapshot, _ := r.history.document.Compact() // The compaction itself reports an error.
+	snapshot, _ := r.merged.Content.Compact() // The compaction itself reports an error.
 	requiredSaving := getRequiredSaving(len(snapshot))
 	r.bytesUntilCheck = requiredSaving / 2
 	return len(snapshot), storedBytes, storedBytes-len(snapshot) >= requiredSaving

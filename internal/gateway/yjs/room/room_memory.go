@@ -46,7 +46,7 @@ func (r *room) tryResize(sizeBytes int) bool {
 
 // chargeMemory updates the room's share of the budget, and fails if it has grown beyond the budget.
 func (r *room) chargeMemory(isAdmitted bool) (failure *protocol.Error) {
-	previousBytes, sizeBytes := r.memory.GetSizeBytes(), r.history.document.MemoryBytes()
+	previousBytes, sizeBytes := r.memory.GetSizeBytes(), r.merged.Content.MemoryBytes()
 	if isAdmitted && sizeBytes <= r.admittedBytes+maxUnadmittedBytes {
 		r.memory.Resize(sizeBytes)
 		r.admittedBytes = min(r.admittedBytes, sizeBytes)
@@ -57,10 +57,10 @@ func (r *room) chargeMemory(isAdmitted bool) (failure *protocol.Error) {
 	return failure
 }
 
-// abandonLoad frees a history that no member has received. A writer's connection keeps the room for
+// abandonLoad frees a merge that no member has received. A writer's connection keeps the room for
 // up to firstInputTimeout, and then during the retries of its appender. It requires room.mutex.
 func (r *room) abandonLoad() {
-	if h := &r.history; !r.hadCurrentMember {
-		h.document, h.seq, h.storedBytes = yjs.Document{Yield: h.document.Yield, KeepsDeleted: h.document.KeepsDeleted}, 0, 0
+	if merged := &r.merged; !r.hadCurrentMember {
+		merged.Content, merged.Seq, merged.StoredBytes = yjs.Document{Yield: merged.Content.Yield, KeepsDeleted: merged.Content.KeepsDeleted}, 0, 0
 	}
 }

@@ -10,12 +10,19 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
+func newHandler(t *testing.T, loop *capacitytest.Loop) *Handler {
+	fabric, registry := servicetest.New(t), prometheus.NewRegistry()
+	merges := compaction.New(compaction.Config{Gate: loop.Gate, Service: fabric, Registerer: registry})
+	return New(Config{Gate: loop.Gate, Service: fabric, Registerer: registry, Compaction: merges})
+}
+
 func TestSmallRoomThatExceedsTheBudgetFreesItsHistory(t *testing.T) {
 	loop := capacitytest.NewLoop()
-	failed := newRoom(New(Config{Gate: loop.Gate, Service: servicetest.New(t), Registerer: prometheus.NewRegistry()}), "notes")
+	failed := newRoom(newHandler(t, loop), "notes")
 	loop.SetMemory(1<<20, 1<<20)
 	failed.processEvents(events{pages: []*wire.Page{{Seq: 2, Edits: []*wire.Edit{{Seq: 1, Data: yjstest.EncodeInsertion(1, 0, "x")}}}}})
 	require.NotNil(t, failed.failure.Load())
@@ -25,7 +32,7 @@ func TestSmallRoomThatExceedsTheBudgetFreesItsHistory(t *testing.T) {
 func TestRoomWhoseHeadArrivesAloneLoadsOnlyUpToMaxUnadmittedBytes(t *testing.T) {
 	for sizeBytes, isLoadExpected := range map[int]bool{maxUnadmittedBytes / 4: true, 2 * maxUnadmittedBytes: false} {
 		loop := capacitytest.NewLoop()
-		r := newRoom(New(Config{Gate: loop.Gate, Service: servicetest.New(t), Registerer: prometheus.NewRegistry()}), "notes")
+		r := newRoom(newHandler(t, loop), "notes")
 		loop.SetMemory(1<<20, 0)
 		r.inbox.headSeq.Store(1)
 		r.processEvents(events{head: &wire.Page{}})

@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -56,7 +57,7 @@ func (s *sequencer) handleStep2(update *yjs.Update) {
 	defer s.mutex.Unlock()
 	if len(s.backlog.Held) > 0 {
 		data := update.Encode()
-		release := s.connection.handler.admitInput(len(data) + sumLengths(s.backlog.Held))
+		release := s.connection.handler.config.Compaction.AdmitInput(len(data) + sumLengths(s.backlog.Held))
 		update = s.backlog.MergeHeld(s.document, data)
 		release()
 	}
@@ -104,7 +105,7 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 
 // needsLoad reports whether data may be a local cache of the whole document, of which only the new part is stored.
 func (s *sequencer) needsLoad(data []byte) bool {
-	return len(data) > largeInputBytes && s.connection.room.isLoading()
+	return len(data) > compaction.LargeInputBytes && s.connection.room.isLoading()
 }
 
 func computeHeldBytes(updates ...[]byte) int {
@@ -125,7 +126,7 @@ func (s *sequencer) acceptReady() {
 	if len(held) == 0 || s.connection.room.failure.Load() != nil || slices.ContainsFunc(held, s.needsLoad) {
 		return
 	}
-	release := s.connection.handler.admitInput(sumLengths(held))
+	release := s.connection.handler.config.Compaction.AdmitInput(sumLengths(held))
 	edits := s.backlog.TakeReady(s.document, s.accepted)
 	release()
 	s.shrinkMemory()
@@ -171,17 +172,17 @@ type lockedDocument struct{ room *room }
 func (d lockedDocument) Subtract(update *yjs.Update) *yjs.Update {
 	d.room.mutex.Lock()
 	defer d.room.mutex.Unlock()
-	return d.room.history.document.Subtract(update)
+	return d.room.merged.Content.Subtract(update)
 }
 
 func (d lockedDocument) ExtendVector(vector yjs.StateVector, update *yjs.Update) (extension yjs.StateVector, hasDependencies bool) {
 	d.room.mutex.Lock()
 	defer d.room.mutex.Unlock()
-	return d.room.history.document.ExtendVector(vector, update)
+	return d.room.merged.Content.ExtendVector(vector, update)
 }
 
 func (d lockedDocument) StateVector() yjs.StateVector {
 	d.room.mutex.Lock()
 	defer d.room.mutex.Unlock()
-	return d.room.history.document.StateVector()
+	return d.room.merged.Content.StateVector()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 )
@@ -49,7 +50,7 @@ func (r *room) sendUpdate(c *connection, next transfer) {
 		r.sendToMember(c, next.messageType, next.update)
 		return
 	}
-	c.member.suspended, c.member.isTransferring = r.history.document.StateVector(), true
+	c.member.suspended, c.member.isTransferring = r.merged.Content.StateVector(), true
 	go func() {
 		c.runTransfer(next)
 		r.finishTransfer(c)
@@ -61,9 +62,9 @@ func (c *connection) runTransfer(current transfer) {
 	downloads, key := c.handler.unfinishedDownloads, downloadKey{authorKey: c.getAuthorKey()}
 	var timeout time.Duration
 	if current.vector != nil {
-		timeout = identityTimeout // The awareness message follows the first sync step 1.
+		timeout = yprotocol.IdentityTimeout // The awareness message follows the first sync step 1.
 	}
-	key.yjsClient = c.identity.waitForYjsClient(timeout)
+	key.yjsClient = c.identity.WaitForYjsClient(timeout)
 	startedAt, found, _ := downloads.PeekOrAdd(key, time.Now())
 	hasFailed := found && time.Since(startedAt) >= c.handler.config.Limits.DownloadTimeout
 	var pieces yjs.Pieces
@@ -82,7 +83,7 @@ func (c *connection) runTransfer(current transfer) {
 
 // divideUpdate returns no pieces if the client could see half of a change.
 func (c *connection) divideUpdate(current transfer) yjs.Pieces {
-	defer c.handler.admitInput(len(current.update))()
+	defer c.handler.config.Compaction.AdmitInput(len(current.update))()
 	pieces := yjs.ParseValidUpdate(current.update).Divide(current.vector)
 	if c.isSingleProvider || pieces.IsAtomicForAnyReceiver() {
 		return pieces

@@ -1,0 +1,172 @@
+package protocol
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+)
+
+const (
+	// MaxSessionEntries bounds the Yjs clients in one presence. A browser tab announces its own
+	// state and relays those of the other tabs.
+	MaxSessionEntries = 32
+	// tombstoneLifetime covers the echoes of a removed state and the return of its client.
+	tombstoneLifetime = time.Minute
+	maxTombstones     = 4096
+)
+
+// AwarenessTable is the awareness of a document, derived from the presence of its sessions.
+//
+// A Yjs client belongs to the subject that announced it first, until its tombstone expires. If the
+// table learns of two subjects at once, it cannot tell which was first, and shows neither.
+type AwarenessTable struct {
+	// timeout is the age from which a state is not listed. Only clients that predate Open.yjs reach it.
+	timeout time.Duration
+	// states and tombstones are indexed by Yjs client, and are disjoint.
+	states     map[uint64]awarenessState
+	tombstones map[uint64]tombstone
+	// sessions is indexed by session ID.
+	sessions map[string]sessionAwareness
+}
+
+// sessionAwareness is the presence of one session.
+type sessionAwareness struct {
+	subject string
+	entries []yjs.AwarenessEntry
+}
+
+func (s sessionAwareness) hasClient(client uint64) bool {
+	return slices.ContainsFunc(s.entries, func(entry yjs.AwarenessEntry) bool { return entry.Client == client })
+}
+
+// awarenessState belongs to the session that first announced its clock.
+type awarenessState struct {
+	yjs.AwarenessEntry
+	sessionID, subject string
+	changedAt          time.Time
+}
+
+type tombstone struct {
+	clock     uint64
+	subject   string
+	removedAt time.Time
+}
+
+// NewAwarenessTable returns an empty table.
+func NewAwarenessTable(timeout time.Duration) AwarenessTable {
+	return AwarenessTable{timeout, map[uint64]awarenessState{}, map[uint64]tombstone{}, map[string]sessionAwareness{}}
+}
+
+// ApplyPresence returns the changes for clients by session ID, and whether a new session has announced a known client.
+func (t *AwarenessTable) ApplyPresence(presence map[string]*wire.Presence) (changes map[string][]yjs.AwarenessEntry, hasReconnect bool) {
+	if len(presence) == 0 {
+		return nil, false
+	}
+	changes = map[string][]yjs.AwarenessEntry{}
+	for sessionID, change := range presence {
+		// Presence that is not an awareness update belongs to another application, and has no entries.
+		entries, _ := yjs.ParseAwareness(change.Data, MaxSessionEntries)
+		entries = slices.DeleteFunc(entries, func(entry yjs.AwarenessEntry) bool { return entry.State == nil })
+		if _, isKnown := t.sessions[sessionID]; !isKnown && len(entries) > 0 {
+			subject, found := t.findOwner(entries[0].Client)
+			hasReconnect = hasReconnect || found && subject == change.Subject
+		}
+		changes[sessionID] = t.replaceSession(sessionID, sessionAwareness{change.Subject, entries})
+	}
+	for sessionID := range presence {
+		if changes[sessionID] = append(changes[sessionID], t.acceptEntries(sessionID)...); len(changes[sessionID]) == 0 {
+			delete(changes, sessionID)
+		}
+	}
+	return changes, hasReconnect
+}
+
+// replaceSession removes the states that a session no longer announces.
+func (t *AwarenessTable) replaceSession(sessionID string, next sessionAwareness) (removals []yjs.AwarenessEntry) {
+	for _, previous := range t.sessions[sessionID].entries {
+		if state := t.states[previous.Client]; state.sessionID == sessionID && (!next.hasClient(state.Client) || next.subject != state.subject) {
+			delete(t.states, state.Client)
+			if len(t.tombstones) < maxTombstones {
+				t.tombstones[state.Client] = tombstone{state.Clock, state.subject, time.Now()}
+			}
+			removals = append(removals, yjs.AwarenessEntry{Client: state.Client, Clock: state.Clock})
+		}
+	}
+	t.sessions[sessionID] = next
+	if len(next.entries) == 0 {
+		delete(t.sessions, sessionID)
+	}
+	return removals
+}
+
+func (t *AwarenessTable) acceptEntries(sessionID string) (accepted []yjs.AwarenessEntry) {
+	session := t.sessions[sessionID]
+	for _, entry := range session.entries {
+		if state, found := t.states[entry.Client]; (!found || entry.Clock > state.Clock) && !t.HasOtherOwner(entry.Client, session.subject) {
+			t.states[entry.Client] = awarenessState{entry, sessionID, session.subject, time.Now()}
+			delete(t.tombstones, entry.Client)
+			accepted = append(accepted, entry)
+		}
+	}
+	return accepted
+}
+
+func (t *AwarenessTable) findOwner(client uint64) (subject string, found bool) {
+	if state, found := t.states[client]; found {
+		return state.subject, true
+	}
+	removed, found := t.tombstones[client]
+	return removed.subject, found
+}
+
+// HasOtherOwner reports whether client belongs to another subject or, without an owner, is announced by one.
+func (t *AwarenessTable) HasOtherOwner(client uint64, subject string) bool {
+	if owner, found := t.findOwner(client); found {
+		return owner != subject
+	}
+	for _, session := range t.sessions {
+		if session.subject != subject && session.hasClient(client) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListStates returns the states of all sessions but excludedSessionID.
+func (t *AwarenessTable) ListStates(excludedSessionID string) (entries []yjs.AwarenessEntry) {
+	now := time.Now()
+	for _, state := range t.states {
+		if state.sessionID != excludedSessionID && now.Sub(state.changedAt) < t.timeout {
+			entries = append(entries, state.AwarenessEntry)
+		}
+	}
+	return entries
+}
+
+// ListRemovals returns an entry without a state for each client that has left recently.
+func (t *AwarenessTable) ListRemovals() (entries []yjs.AwarenessEntry) {
+	for client, removed := range t.tombstones {
+		entries = append(entries, yjs.AwarenessEntry{Client: client, Clock: removed.clock})
+	}
+	return entries
+}
+
+// GetClock returns the clock of the client's state.
+func (t *AwarenessTable) GetClock(client uint64) (clock uint64, found bool) {
+	state, found := t.states[client]
+	return state.Clock, found
+}
+
+// GetRemovedClock returns the clock at which the client has left, if that was recently.
+func (t *AwarenessTable) GetRemovedClock(client uint64) (clock uint64, found bool) {
+	removed, found := t.tombstones[client]
+	return removed.clock, found
+}
+
+// ExpireTombstones forgets the clients that have left over tombstoneLifetime before now.
+func (t *AwarenessTable) ExpireTombstones(now time.Time) {
+	maps.DeleteFunc(t.tombstones, func(_ uint64, removed tombstone) bool { return now.Sub(removed.removedAt) > tombstoneLifetime })
+}
