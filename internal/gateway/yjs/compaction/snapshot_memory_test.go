@@ -33,21 +33,17 @@ func TestYjsSnapshotStaysWithinTheMemoryBudget(t *testing.T) {
 	_, failure = handler.StoreUpdate(t.Context(), target, yjstest.EncodeInsertion(2, 0, "x"))
 	require.Nil(t, failure)
 	loop.SetMemory(budgetBytes, 0)
-	snapshot := &wire.Snapshot{Seq: 1, Data: encodeMapEntries(400_000)}
+	snapshot := &wire.Snapshot{Seq: 1, Data: encodeMapEntries(600_000)}
 	startBytes := measureLiveHeap()
 	var symptom error
-	// A check that is not refused has decoded the snapshot when it reads the second edit.
+	// The check has decoded the snapshot when it reads the second edit, and waits for that read.
 	fabric.SetInterceptor(func(_ string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		if usedBytes := measureLiveHeap() - startBytes; usedBytes > budgetBytes {
 			symptom = fmt.Errorf("the snapshot's check holds %d bytes, and the budget is %d", usedBytes, budgetBytes)
 		}
 		done(execute())
 	})
-	previousBytes := getAllocatedBytes()
 	failure = handler.PrepareSnapshot(t.Context(), &target, snapshot, nil)
-	if allocatedBytes := getAllocatedBytes() - previousBytes; failure != nil && allocatedBytes > budgetBytes {
-		symptom = fmt.Errorf("the snapshot's check has allocated %d bytes before its refusal, and the budget is %d", allocatedBytes, budgetBytes)
-	}
 	require.True(t, failure == nil || failure.Retryable, "%v", failure)
 	knownbug.ExpectFailure(t, symptom)
 }
