@@ -48,7 +48,7 @@ func (l *metricList) addHealthMetrics(s health) {
 	l.addGauge("unavailable_splits", s.census.UnavailableSplits+unreachableSplits,
 		"Splits and home shards without a quorum. Each is counted at one node.")
 	l.addGauge("at_risk_splits", s.census.AtRiskGroups, "Splits and home shards that have no quorum if this node stops.")
-	l.addGauge("blocked_replicas", s.census.BlockedReplicas, "Recovering replicas that wait for a voter that is down.")
+	l.addGauge("blocked_replicas", s.census.BlockedReplicas, "Recovering replicas that wait for a voter that is down, or for their home shard.")
 	l.addGauge("unreachable_documents", unreachableDocuments, "Documents without a reachable voter, counted at the reporter.")
 	l.addGauge("lost_documents", int(cluster.GetLostDocuments()), "Documents whose voters were all removed, counted at the reporter.")
 	l.addGauge("unavailable_home_shards", int(cluster.GetUnavailableHomeShards()), "Home shards without a quorum, counted at the reporter.")

@@ -61,6 +61,7 @@ export interface ClusterStatus {
   unreachable_documents: number;
   lost_documents: number;
   unavailable_home_shards: number;
+  restoring_documents: number;
   unavailable: UnavailableSplit[];
   problems: string[];
 }

@@ -80,7 +80,7 @@ function drawFaults(status: ClusterStatus): void {
   problems.replaceChildren(...status.problems.map((problem) => createElement("li", "", problem)));
   getElement("#unavailable").hidden = status.unavailable.length === 0;
   getElement("#unavailable p").textContent = [
-    `${formatCount(status.unavailable.length)} of ${formatCount(status.unavailable_splits)} listed`,
+    `${formatCount(status.unavailable.length)} of ${formatCount(status.unavailable_splits + status.restoring_documents)} listed`,
     `documents without a reachable replica: ${formatCount(status.unreachable_documents)}`,
     `lost: ${formatCount(status.lost_documents)}`,
     `home shards: ${formatCount(status.unavailable_home_shards)}`,
