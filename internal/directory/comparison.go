@@ -107,7 +107,7 @@ func (d *Directory) readRegistrations(keys []string, done func([]*wire.Configura
 	known, items, revival := make([]*wire.Configuration, len(keys)), make([]*wire.KnownConfiguration, len(keys)), d.findRevival(keys[0])
 	for index, key := range keys {
 		// An item without a group gets any record.
-		known[index], items[index] = d.engine.FindRecord(key).GetConfiguration(), &wire.KnownConfiguration{Key: key}
+		known[index], items[index] = d.engine.Catalog().FindRecord(key).GetConfiguration(), &wire.KnownConfiguration{Key: key}
 	}
 	d.readBatch(items, func(results []*wire.KeyedRecord, failure *wire.Error) {
 		if failure == nil && d.findRevival(keys[0]) != revival {
@@ -121,12 +121,12 @@ func (d *Directory) readRegistrations(keys []string, done func([]*wire.Configura
 
 // findClaim returns the node's record of key if the home shard, which has returned result, should register it.
 func (d *Directory) findClaim(key string, result *wire.KeyedRecord) *wire.Record {
-	claim, registered := d.engine.FindRecord(key), result.Record
+	claim, registered := d.engine.Catalog().FindRecord(key), result.Record
 	if claim == nil || !IsRevivalIncomplete(d.findRevival(key)) || d.IsVoid(key) {
 		return nil
 	}
 	// A forwarding pointer may be all that remains of a deletion or a move, but does not prove that its group still exists.
-	if d.engine.FindState(key) == nil && !claim.Configuration.Deleted && !isSameGroup(claim, registered) {
+	if d.engine.Catalog().FindState(key) == nil && !claim.Configuration.Deleted && !isSameGroup(claim, registered) {
 		return nil
 	}
 	// Release 0.2.0 did not name the group that a restore replaced. It needed all voters of that group to be removed.

@@ -143,7 +143,7 @@ func (d *Directory) callMembers(
 // capacityError, unless that is nil.
 func (d *Directory) HandlePrepare(from *link.Peer, message *wire.Message, capacityError error) {
 	if groupID := message.GetPrepare().DiscardedGroupId; groupID != 0 {
-		d.engine.DeleteDormant(message.Key, groupID)
+		d.engine.Catalog().DeleteDormant(message.Key, groupID)
 		return
 	}
 	var firstError error
@@ -181,7 +181,7 @@ func (d *Directory) HandleStart(from *link.Peer, message *wire.Message) {
 func (d *Directory) reviewDormant() {
 	previous := d.dormantGroups
 	d.dormantGroups = map[uint64]bool{}
-	for _, group := range d.engine.ListDormant(dormantReviewLimit) {
+	for _, group := range d.engine.Catalog().ListDormant(dormantReviewLimit) {
 		groupID := group.Record.Configuration.GroupId
 		if previous[groupID] {
 			d.resolveDormant(group)
@@ -202,7 +202,7 @@ func (d *Directory) resolveDormant(group *wire.KeyedRecord) {
 				d.engine.Load(group.Key).Wake()
 			}
 		} else if failure == nil {
-			d.engine.DeleteDormant(group.Key, group.Record.Configuration.GroupId)
+			d.engine.Catalog().DeleteDormant(group.Key, group.Record.Configuration.GroupId)
 		}
 	}
 	if location.IsShardKey(group.Key) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -22,9 +22,9 @@ const (
 // this node stores, or a later one. It needs neither an owner nor a recovery, because a stored record is committed.
 func (d *Directory) PublishStoredRecords(done func()) {
 	var updates []*wire.KeyedRecord
-	scanInTurns("", d.engine.ScanStates, func(key string, state *wire.ReplicaState) {
+	scanInTurns("", d.engine.Catalog().ScanStates, func(key string, state *wire.ReplicaState) {
 		// The creation has registered the configuration with index 1.
-		if state.Record.Configuration.Index > 1 && !replication.IsPublished(state) {
+		if state.Record.Configuration.Index > 1 && !catalog.IsPublished(state) {
 			updates = append(updates, &wire.KeyedRecord{Key: key, Record: state.Record})
 		}
 	}, func(resume func()) {
@@ -40,9 +40,9 @@ func (d *Directory) PublishStoredRecords(done func()) {
 
 // scanStoredKeys visits the key of each document of which the node has a replica or a forwarding pointer.
 func (d *Directory) scanStoredKeys(visit func(key string), done func()) {
-	scanInTurns("", d.engine.ScanStates, func(key string, _ *wire.ReplicaState) { visit(key) }, d.deferToNextTurn, func() {
+	scanInTurns("", d.engine.Catalog().ScanStates, func(key string, _ *wire.ReplicaState) { visit(key) }, d.deferToNextTurn, func() {
 		// The pointers go last, because a replica may become one meanwhile.
-		scanInTurns("", d.engine.ScanForwardingPointers, func(key string, _ *wire.Record) { visit(key) }, d.deferToNextTurn, done)
+		scanInTurns("", d.engine.Catalog().ScanForwardingPointers, func(key string, _ *wire.Record) { visit(key) }, d.deferToNextTurn, done)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -112,7 +113,7 @@ func (n *node) hasStoredReplicas() (found bool) {
 	if len(n.store.ListDamage()) > 0 {
 		return true
 	}
-	for _, table := range []disk.Table{disk.TableReplicaState, disk.TableDormant, disk.TableQuarantined} {
+	for _, table := range []disk.Table{catalog.Active.Table(), catalog.Dormant.Table(), catalog.Quarantined.Table()} {
 		start, end := table.Bounds()
 		n.store.Scan(start, end, func(_, _ []byte) bool {
 			found = true

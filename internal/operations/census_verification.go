@@ -58,7 +58,7 @@ func (m *Manager) checkLinks(done func()) {
 		waiters := m.linkCheckWaiters
 		m.linkCheckWaiters = nil
 		peers := slices.DeleteFunc(slices.Clone(m.Links.Peers()), func(peer *link.Peer) bool {
-			return m.Engine.SharedCount(peer) == 0 || peer.IsSuspected()
+			return m.Engine.Catalog().CountShared(peer) == 0 || peer.IsSuspected()
 		})
 		m.probePeers(peers, &wire.OperatorRequest{}, linkCheckTimeout, func(map[*link.Peer]bool) {
 			m.Repairer.Recovery.AnnounceSuspicions()

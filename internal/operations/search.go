@@ -32,7 +32,7 @@ func (m *Manager) SearchDocuments(prefix string, done func(*wire.DocumentList)) 
 
 func (m *Manager) scanDocumentIDs(prefix string) (documentIDs []string) {
 	keyPrefix := location.DocumentKey(prefix)
-	m.Engine.ScanStates(keyPrefix, func(key string, state *wire.ReplicaState) bool {
+	m.Engine.Catalog().ScanStates(keyPrefix, func(key string, state *wire.ReplicaState) bool {
 		if !strings.HasPrefix(key, keyPrefix) {
 			return false
 		}

@@ -86,7 +86,7 @@ func (a *shardAuditor) auditNextRecords() {
 	if len(records) < auditStepSize {
 		a.remaining, a.afterKey = a.remaining[1:], ""
 		if isHeld {
-			audit.HasQuorum = a.checkQuorum(shardKey, a.manager.Engine.FindRecord(shardKey).Configuration) == ""
+			audit.HasQuorum = a.checkQuorum(shardKey, a.manager.Engine.Catalog().FindRecord(shardKey).Configuration) == ""
 			a.result.Audits = append(a.result.Audits, audit)
 		}
 	}

@@ -38,13 +38,13 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 			census.UnderReplicatedSplits, census.UnavailableSplits, census.UnavailableShardCount, census.Unavailable = 0, 0, 0, nil
 			census.Splits, census.RestoringDocuments = 0, 0
 		}
-		dormant := m.Engine.ListDormant(maxCountedDormant)
+		dormant := m.Engine.Catalog().ListDormant(maxCountedDormant)
 		node := m.describeLocalNode(census, len(dormant))
 		node.CutOff = isCutOff
 		done(&wire.SiteStatus{
 			Nodes: []*wire.NodeStatus{node}, RecentMoves: m.listOwnerChanges(),
 			ShardReplicas: census.Shards, Stores: m.describeStore(census.Inventory, dormant),
-			Quarantined: m.Engine.ListQuarantined(maxQuarantinedPerNode),
+			Quarantined: m.Engine.Catalog().ListQuarantined(maxQuarantinedPerNode),
 			Unavailable: repair.SelectWorst(census.Unavailable), UnavailableHomeShards: uint32(census.UnavailableShardCount),
 			StopDependencies: m.listStopDependencies(census), Settings: m.settings,
 		})
@@ -131,7 +131,7 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	status.UnregisteredReplicas = uint32(replicas.UnregisteredReplicas)
 	status.BlockedReplicas, status.RestoringDocuments = uint32(census.BlockedReplicas), uint32(census.RestoringDocuments)
 	const maxListedDocumentCount = 10
-	unregisteredKeys := m.Engine.ListUnregisteredKeys()
+	unregisteredKeys := m.Engine.Catalog().ListInactiveKeys(catalog.Unregistered)
 	for _, key := range unregisteredKeys[:min(len(unregisteredKeys), maxListedDocumentCount)] {
 		status.UnregisteredDocuments = append(status.UnregisteredDocuments, location.DocumentID(key))
 	}

@@ -96,9 +96,9 @@ func (m *Migrator) admitChunk(key string, chunk *wire.Chunk) bool {
 	// A drain counts neither reservations nor imports, so it may already have reported this node as drained.
 	// A reservation holds no capacity either.
 	if m.handler.IsDrainingOrFull() {
-		return m.engine.FindState(key) != nil
+		return m.engine.Catalog().FindState(key) != nil
 	}
-	return chunk.StateBytes == 0 || m.engine.FindState(key) != nil || m.admitStateSize(key, chunk.StateBytes) == nil
+	return chunk.StateBytes == 0 || m.engine.Catalog().FindState(key) != nil || m.admitStateSize(key, chunk.StateBytes) == nil
 }
 
 func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) (*wire.ChunkAck, error) {

@@ -49,7 +49,7 @@ func (r *Recovery) answerQuery(from *link.Peer, query *wire.Query, stopToken uin
 	report.AcceptsToken = r.heldTokens.acceptsToken(from, stopToken)
 	// An unregistered replica is present too, but not in the catalog.
 	if report.Status == wire.ReplicaStatus_REPLICA_STATUS_PRESENT && !report.Intact &&
-		r.engine.FindState(query.Key).GetRecord().GetConfiguration().GetGroupId() == query.GroupId {
+		r.engine.Catalog().FindState(query.Key).GetRecord().GetConfiguration().GetGroupId() == query.GroupId {
 		r.HandleSender(query.Key, from, query.AskerId)
 	}
 	return report

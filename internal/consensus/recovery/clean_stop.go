@@ -22,7 +22,7 @@ func (r *Recovery) DistributeStopToken(done func(*wire.CleanStop)) {
 	stop := &wire.CleanStop{BootId: r.env.BootID, Token: r.env.NewID()}
 	request := &wire.Message{Body: &wire.Message_StopToken{StopToken: &wire.StopToken{Token: stop.Token}}}
 	peers := slices.DeleteFunc(slices.Clone(r.links.Peers()), func(peer *link.Peer) bool {
-		return peer.IsSelf() || r.engine.SharedCount(peer) == 0
+		return peer.IsSelf() || r.engine.Catalog().CountShared(peer) == 0
 	})
 	host.RunForEach(peers, func(peer *link.Peer, finish func()) {
 		peer.Call(request, stopTokenTimeout, func(reply *wire.Message, err error) {

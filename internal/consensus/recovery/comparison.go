@@ -58,7 +58,7 @@ func (r *Recovery) HandleRestart(peer *link.Peer) {
 }
 
 func (r *Recovery) scheduleComparison(peer *link.Peer) {
-	if r.engine.SharedCount(peer) > 0 && !r.postponed[peer] {
+	if r.engine.Catalog().CountShared(peer) > 0 && !r.postponed[peer] {
 		r.postponed[peer] = true
 		r.compareAfterRecovery(peer, r.env.Clock.Now()+maxComparisonDelay)
 	}
@@ -81,7 +81,7 @@ func (r *Recovery) compareAfterRecovery(peer *link.Peer, deadline time.Duration)
 // this is its only sign that its replicas may have been replaced.
 func (r *Recovery) HandleReset(peer *link.Peer) {
 	r.cutLinks.handleReset(peer)
-	if r.engine.SharedCount(peer) > 0 {
+	if r.engine.Catalog().CountShared(peer) > 0 {
 		r.next.peers[peer] = true
 		r.sweep.RequestPass(resetComparisonDelay)
 	}
@@ -104,7 +104,7 @@ func (r *Recovery) HandleHealthChange(peer *link.Peer) {
 	}
 	// The peer may not have noticed its absence, during which it was sent nothing.
 	peer.Send(&wire.Message{Body: &wire.Message_ComparisonRequest{ComparisonRequest: &wire.ComparisonRequest{}}})
-	if r.engine.SharedCount(peer) > 0 {
+	if r.engine.Catalog().CountShared(peer) > 0 {
 		r.retryRecoveries()
 	}
 }

@@ -86,7 +86,7 @@ func (s *survey) readHomeShard() {
 	})
 	if s.isUrgent {
 		s.homeReader.markUrgent(s.key)
-	} else if readNumber == 1 && s.engine.IsRecovering(s.state) && s.detachedCount < maxDetachedCount {
+	} else if readNumber == 1 && s.engine.Catalog().IsRecovering(s.state) && s.detachedCount < maxDetachedCount {
 		s.detachFromSweep()
 	}
 }

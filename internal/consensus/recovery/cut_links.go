@@ -78,13 +78,13 @@ func (c *cutLinks) handleReset(peer *link.Peer) {
 func (c *cutLinks) announceSuspicions() {
 	var names []string
 	for _, peer := range c.links.Peers() {
-		if c.engine.SharedCount(peer) > 0 && peer.IsSuspected() {
+		if c.engine.Catalog().CountShared(peer) > 0 && peer.IsSuspected() {
 			names = append(names, peer.Node().Name)
 		}
 	}
 	message := &wire.Message{Body: &wire.Message_UnreachablePeers{UnreachablePeers: &wire.UnreachablePeers{Names: names}}}
 	for _, peer := range c.links.Peers() {
-		isDue := len(names) > 0 && c.engine.SharedCount(peer) > 0
+		isDue := len(names) > 0 && c.engine.Catalog().CountShared(peer) > 0
 		if last := c.sent[peer]; last != nil {
 			isDue = last.mayBeLost || !slices.Equal(last.names, names)
 		}

@@ -28,7 +28,7 @@ func (r *Recovery) Prioritize(key string) {
 func (r *Recovery) joinDemand(queries []*wire.Query) {
 	for _, query := range queries {
 		// Blocked replicas would otherwise start each other's surveys without end.
-		if state := r.engine.FindState(query.Key); state != nil && r.engine.IsRecovering(state) && query.Obstacle == "" {
+		if state := r.engine.Catalog().FindState(query.Key); state != nil && r.engine.Catalog().IsRecovering(state) && query.Obstacle == "" {
 			r.Prioritize(query.Key)
 		}
 	}

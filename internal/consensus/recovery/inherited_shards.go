@@ -12,7 +12,7 @@ import (
 // ListInheritedShardEntries returns the log position of the stored configuration of each home shard that has
 // moved (rule 11). It replaces the index of rule 5, which a store of disk format 2 has not kept.
 func (r *Recovery) ListInheritedShardEntries() (entries []*wire.ClusterEntry) {
-	r.engine.ScanStates(location.ShardKey(0), func(key string, state *wire.ReplicaState) bool {
+	r.engine.Catalog().ScanStates(location.ShardKey(0), func(key string, state *wire.ReplicaState) bool {
 		if configuration := state.Record.Configuration; configuration.Index > 1 {
 			entries = append(entries, newInheritedShardEntry(key, configuration))
 		}

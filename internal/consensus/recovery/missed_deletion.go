@@ -14,8 +14,8 @@ import (
 // HandleRemoval applies the record of a Removal message. A replica that has followed the move has already
 // applied the end of its vote, so an ordinary move causes no read of the home shard.
 func (r *Recovery) HandleRemoval(key string, record *wire.Record) {
-	state := r.engine.FindState(key)
-	if state != nil && (r.engine.IsRecovering(state) || location.IsVoter(location.FindMember(state.Record.Configuration, state.ReplicaId))) {
+	state := r.engine.Catalog().FindState(key)
+	if state != nil && (r.engine.Catalog().IsRecovering(state) || location.IsVoter(location.FindMember(state.Record.Configuration, state.ReplicaId))) {
 		r.applyLateRemoval(key, record)
 	} else {
 		r.engine.HandleRemoval(key, record)
@@ -45,7 +45,7 @@ func (r *Recovery) resumeDeletionChecks() {
 func (r *Recovery) eraseIfDeleted(key string, known *wire.Configuration, retryDelay time.Duration) {
 	r.homeReader.readRecord(location.NewKnownConfiguration(key, known), func(registered *wire.Record, failure *wire.Error) {
 		switch {
-		case r.engine.FindState(key) != nil:
+		case r.engine.Catalog().FindState(key) != nil:
 		case failure != nil:
 			r.env.Clock.AfterFunc(retryDelay, func() { r.eraseIfDeleted(key, known, min(2*retryDelay, maxRetryDelay)) })
 			return

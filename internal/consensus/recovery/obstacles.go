@@ -62,7 +62,7 @@ func (s *survey) recordObstacle(found obstacle) {
 
 // announceObstacle queries the leader again, if the survey is blocked and so sends nothing else.
 func (s *survey) announceObstacle() {
-	if s.hasAnnouncedObstacle || !s.engine.IsRecovering(s.state) || s.describeOwnObstacle(s.key) == "" {
+	if s.hasAnnouncedObstacle || !s.engine.Catalog().IsRecovering(s.state) || s.describeOwnObstacle(s.key) == "" {
 		return
 	}
 	s.hasAnnouncedObstacle = true
@@ -130,7 +130,7 @@ func (r *Recovery) DescribeBlockedGroup(key string) *wire.Error {
 		return nil
 	}
 	var description string
-	if !r.engine.IsIntact(key, r.engine.FindState(key)) {
+	if !r.engine.IsIntact(key, r.engine.Catalog().FindState(key)) {
 		description = r.describeOwnObstacle(key)
 	}
 	if description = cmp.Or(description, r.describeBlockedQuorum(key, replica.Configuration())); description == "" {
@@ -158,7 +158,7 @@ func (r *Recovery) describeBlockedQuorum(key string, configuration *wire.Configu
 func (r *Recovery) IsBlocked(key string, state *wire.ReplicaState) bool {
 	isAwaited := func(member *wire.Member) bool { return r.isBlocking(r.links.GetPeer(member.Node)) }
 	// A large node remembers the obstacles of only some of its replicas, but the delay of every home shard.
-	return r.engine.IsRecovering(state) && (slices.ContainsFunc(state.Record.Configuration.Members, isAwaited) || r.describeOwnObstacle(key) != "" ||
+	return r.engine.Catalog().IsRecovering(state) && (slices.ContainsFunc(state.Record.Configuration.Members, isAwaited) || r.describeOwnObstacle(key) != "" ||
 		!location.IsShardKey(key) && r.homeReader.describeDelay(location.HomeShardKey(key)) != nil)
 }
 
@@ -167,7 +167,7 @@ func (r *Recovery) DescribeProgress() *wire.Error {
 	description := fmt.Sprintf("%d replicas have not recovered since the node started", r.engine.Statistics().RecoveringReplicas)
 	// The oldest obstacle is the most likely to last. A survey that has not ended yet has recorded none.
 	oldestKey, _, found := r.obstacles.own.GetOldest()
-	for found && r.engine.FindState(oldestKey) == nil {
+	for found && r.engine.Catalog().FindState(oldestKey) == nil {
 		r.forgetRecovery(oldestKey)
 		oldestKey, _, found = r.obstacles.own.GetOldest()
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -59,7 +60,7 @@ type Recovery struct {
 	obstacles    obstacles
 	cutLinks     *cutLinks
 	findings     findings
-	sweep        *replication.Sweep
+	sweep        *catalog.Sweep
 	passTimer    *host.Timer
 
 	// surveys holds the running surveys that may complete a recovery.
@@ -97,7 +98,7 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 			r.sweep.RequestPass(0)
 		}
 	})
-	r.sweep = engine.NewSweep(sweepConcurrency, r)
+	r.sweep = engine.Catalog().NewSweep(sweepConcurrency, r)
 	r.lastStop.takeFromDisk(env.Disk, func() { r.sweep.RequestPass(0) })
 	r.resumeDeletionChecks()
 	return r
@@ -111,7 +112,7 @@ func (r *Recovery) RequestPass() { r.passTimer.RunWithin(minRetryDelay) }
 func (r *Recovery) hasUnsurveyedReplica() bool {
 	unsurveyedCount := r.engine.Statistics().RecoveringReplicas
 	for _, running := range r.surveys {
-		if r.engine.IsRecovering(running.state) {
+		if r.engine.Catalog().IsRecovering(running.state) {
 			unsurveyedCount--
 		}
 	}
@@ -124,7 +125,7 @@ func (r *Recovery) Flush() bool { return r.batcher.sendBatches(r.lastStop.record
 // HandleSender makes a replica that is not intact fetch the committed configuration of a sender that it
 // does not know (rule 2). The members that it does know may all have left the group and forgotten it.
 func (r *Recovery) HandleSender(key string, sender *link.Peer, senderID uint64) {
-	state := r.engine.FindState(key)
+	state := r.engine.Catalog().FindState(key)
 	if senderID < state.Record.Configuration.NextReplicaId || r.senders[key].GetReplicaId() == senderID || r.engine.IsIntact(key, state) {
 		return
 	}
@@ -169,7 +170,7 @@ func (r *Recovery) retryRecoveries() {
 	}
 }
 
-// StartPass implements replication.SweepHandler.
+// StartPass implements catalog.SweepHandler.
 func (r *Recovery) StartPass() {
 	r.findings.passNumber++
 	r.current, r.next, r.isRetryDue = r.next, newComparisons(), false
@@ -181,8 +182,8 @@ func (r *Recovery) StartPass() {
 // surveyHomeShards starts with the groups that the sweep would reach last, because documents wait for them.
 func (r *Recovery) surveyHomeShards() {
 	var keys []string
-	r.engine.ScanStates(location.ShardKey(0), func(key string, state *wire.ReplicaState) bool {
-		if r.engine.IsRecovering(state) {
+	r.engine.Catalog().ScanStates(location.ShardKey(0), func(key string, state *wire.ReplicaState) bool {
+		if r.engine.Catalog().IsRecovering(state) {
 			keys = append(keys, key)
 		}
 		return true
@@ -199,10 +200,10 @@ func (r *Recovery) retryUnlessSettled(isSettled bool) {
 	}
 }
 
-// VisitReplica implements replication.SweepHandler.
+// VisitReplica implements catalog.SweepHandler.
 func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	var peers []*link.Peer
-	isRecovering, mayBeRemoved := r.engine.IsRecovering(state), mayHaveMissedRemoval(state)
+	isRecovering, mayBeRemoved := r.engine.Catalog().IsRecovering(state), mayHaveMissedRemoval(state)
 	for _, member := range state.Record.Configuration.Members {
 		// Repair finds the members on a removed node by itself, and wakes their groups only as fast as it replaces them.
 		peer := r.links.GetPeer(member.Node)
@@ -224,7 +225,7 @@ func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func(
 	})
 }
 
-// EndPass implements replication.SweepHandler.
+// EndPass implements catalog.SweepHandler.
 func (r *Recovery) EndPass() {
 	r.findings.expireEntries()
 	r.current = comparisons{}

@@ -50,7 +50,7 @@ const (
 )
 
 func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func(isSettled bool)) {
-	state := r.engine.FindState(key)
+	state := r.engine.Catalog().FindState(key)
 	// A replica can apply the entry that removes it and miss the Removal that follows.
 	if configuration := state.GetRecord().GetConfiguration(); location.IsRemoved(configuration, state.GetReplicaId()) &&
 		!configuration.Deleted {
@@ -80,7 +80,7 @@ func (s *survey) advanceSurvey() {
 		return
 	}
 	s.env.Admission.NoteStep()
-	state := s.engine.FindState(s.key)
+	state := s.engine.Catalog().FindState(s.key)
 	if state.GetReplicaId() != s.state.ReplicaId || state.Record.Configuration.GroupId != s.newest.Configuration.GroupId {
 		s.forgetRecovery(s.key)
 		s.finishSurvey(true)
@@ -183,7 +183,7 @@ func (s *survey) sendQuery(asked *answer) {
 	newest := s.newest.Configuration
 	query := &wire.Query{
 		Key: s.key, GroupId: newest.GroupId, ReplicaId: asked.member.ReplicaId, Generation: newest.Generation,
-		ConfigurationTerm: newest.Term, ConfigurationIndex: newest.Index, Recovering: s.engine.IsRecovering(s.state),
+		ConfigurationTerm: newest.Term, ConfigurationIndex: newest.Index, Recovering: s.engine.Catalog().IsRecovering(s.state),
 		AskerId: s.state.ReplicaId, LastTerm: s.last.Term, LastIndex: s.last.Index,
 	}
 	if s.isUrgent && query.Recovering {
@@ -204,7 +204,7 @@ func (s *survey) handleReport(asked *answer, report *wire.Report, version fenceV
 	if report != nil && s.phase != phaseEnded {
 		s.phase = phaseQuerying
 	}
-	if s.isFull() && s.engine.IsRecovering(s.state) && report.GetLastIndex() > s.last.Index {
+	if s.isFull() && s.engine.Catalog().IsRecovering(s.state) && report.GetLastIndex() > s.last.Index {
 		s.engine.MarkBehind(s.key, s.state.ReplicaId, report.LastIndex)
 	}
 	s.membership.LazyState().MergeEntries(report.GetShardIndex())

@@ -75,10 +75,8 @@ func (a *applier) applyEntries() {
 func (a *applier) applyConfiguration(entry *wire.Entry) {
 	r, e := a.replica, a.replica.engine
 	record, previous := disk.Decode[wire.Record](entry.Data), r.Configuration()
-	e.members.shareMembers(record.Configuration, e.encodeBuffer[:])
+	e.catalog.ReplaceConfiguration(r.key, previous, record.Configuration)
 	a.setRecord(record)
-	e.countMembers(record.Configuration, 1)
-	e.countMembers(previous, -1)
 	a.recordFormerHolders(previous)
 	a.adoptConfiguration()
 	a.writeCheckpoint()

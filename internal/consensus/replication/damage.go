@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -48,20 +49,22 @@ func (e *Engine) scheduleQuarantine(key string, id storageID) {
 // damageScan matches the store's damaged ranges with the replicas, closed ones included.
 type damageScan struct {
 	engine *Engine
-	sweep  *Sweep
+	sweep  *catalog.Sweep
 	// current holds the ranges of the running pass, and acknowledged those of the earlier passes of this boot.
 	current, acknowledged []disk.KeyRange
 }
 
-// applyStoredDamage handles the ranges that an earlier boot left, before anything else reads the catalog.
-func (e *Engine) applyStoredDamage() {
+// openCatalog also handles the damaged ranges that an earlier boot left, before anything else uses the catalog.
+func (e *Engine) openCatalog() {
 	ranges := e.env.Disk.ListDamage()
-	e.damage = damageScan{engine: e, acknowledged: slices.Clone(ranges)}
-	e.damage.sweep = e.NewSweep(1, &e.damage)
 	if len(ranges) > 0 {
 		// If a read below finds further damage, the boot ends and this write is not committed.
 		e.env.Disk.AcknowledgeDamage(len(ranges))
 	}
+	e.catalog = catalog.Open(e.env, e.links)
+	e.damage = damageScan{engine: e, acknowledged: slices.Clone(ranges)}
+	e.damage.sweep = e.catalog.NewSweep(1, &e.damage)
+	e.unregistered = newUnregisteredReplicas(e)
 	e.quarantine = newQuarantine(e)
 	e.orphans = newOrphanCollector(e, ranges)
 	e.discardDamagedData()
@@ -71,17 +74,14 @@ func (e *Engine) applyStoredDamage() {
 	e.discardDamagedCopies(ranges)
 	e.unregistered.quarantineDamaged(ranges)
 	var keys []string
-	e.ScanStates("", func(key string, state *wire.ReplicaState) bool {
+	e.catalog.ScanStates("", func(key string, state *wire.ReplicaState) bool {
 		if slices.ContainsFunc(ranges, storageID(state.StorageId).getRange().Overlaps) {
 			keys = append(keys, key)
 		}
 		return true
 	})
-	// The counts of the engine do not include these replicas yet.
 	for _, key := range keys {
-		state := e.readState(key)
-		e.countReplica(state, 1)
-		e.quarantine.addReplica(key, storageID(state.StorageId))
+		e.quarantine.addReplica(key, storageID(e.catalog.FindState(key).StorageId))
 	}
 }
 
@@ -106,10 +106,10 @@ func (s *damageScan) checkStore() {
 	}
 }
 
-// StartPass implements SweepHandler.
+// StartPass implements catalog.SweepHandler.
 func (s *damageScan) StartPass() {}
 
-// VisitReplica implements SweepHandler.
+// VisitReplica implements catalog.SweepHandler.
 func (s *damageScan) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	if id := storageID(state.StorageId); slices.ContainsFunc(s.current, id.getRange().Overlaps) {
 		s.engine.quarantine.addReplica(key, id)
@@ -117,7 +117,7 @@ func (s *damageScan) VisitReplica(key string, state *wire.ReplicaState, done fun
 	done()
 }
 
-// EndPass implements SweepHandler.
+// EndPass implements catalog.SweepHandler.
 func (s *damageScan) EndPass() {
 	s.engine.env.Disk.AcknowledgeDamage(len(s.current))
 	s.engine.discardDamagedCopies(s.current)
@@ -136,7 +136,7 @@ func (i *Import) isDamaged() bool {
 func (e *Engine) discardDamagedData() {
 	e.env.Disk.AfterSync(func() {
 		switch {
-		case e.statistics.QuarantinedReplicas > 0:
+		case e.catalog.GetCounts().Quarantined > 0:
 		case e.orphans.phase == orphansAwaitingRepair:
 			e.orphans.eraseOrphans()
 		case e.orphans.phase == orphansAbsent:

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -64,6 +65,10 @@ type Handler interface {
 	HandleQuarantinedMember(key string, peer *link.Peer, replicaID uint64)
 	// HandleUnload reports that an idle replica has left memory.
 	HandleUnload(key string, state *wire.ReplicaState)
+}
+
+// Registry is the directory, which says what the home shards register. The engine erases a replica or sets it aside on its word.
+type Registry interface {
 	// ReadHomeShard reads the registered record of key, linearizably.
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
 	// RequestComparison soon passes the registered record of a document to ApplyRegistration. It returns at once.
@@ -87,17 +92,16 @@ type Statistics struct {
 
 // Engine holds the replicas of one node. A node has at most one started replica for each key.
 type Engine struct {
-	env     *host.Environment
-	links   *link.Manager
-	handler Handler
+	env      *host.Environment
+	links    *link.Manager
+	handler  Handler
+	registry Registry
+	catalog  *catalog.Catalog
 
 	replicas map[string]*Replica
 	// loaded holds the same replicas in a deterministic order.
 	loaded []*Replica
-	states stateCache
 	tails  *tailCache
-	// dormantGroupIDs has the groups of the dormant replicas by key.
-	dormantGroupIDs map[string][]uint64
 	// flushQueue holds the replicas with work for the end of the turn.
 	flushQueue []*Replica
 	// outbox serves the steps of all replicas, so it stays in the processor's cache.
@@ -108,8 +112,6 @@ type Engine struct {
 	unloadTimer   *host.Timer
 	// unloadCursor is the number of loaded replicas that the running idle check has yet to visit.
 	unloadCursor int
-	// sharedCounts is the number of stored replicas that have a member on each peer.
-	sharedCounts link.WatchCounts
 	spareQueues  map[*link.Peer]*spareQueue
 	damage       damageScan
 	quarantine   *quarantine
@@ -117,38 +119,29 @@ type Engine struct {
 	orphans      *orphanCollector
 	isStopping   bool
 	statistics   Statistics
-	members      memberTable
 	// maxReadCount is the highest raft.Leader.ReadCount of the leaderships that have ended.
 	maxReadCount uint64
 	encodeBuffer [16 << 10]byte
 }
 
 // NewEngine reads the replica metadata of the store. It loads no replica.
-func NewEngine(env *host.Environment, links *link.Manager, handler Handler) *Engine {
+func NewEngine(env *host.Environment, links *link.Manager, handler Handler, registry Registry) *Engine {
 	engine := &Engine{
-		members: memberTable{},
-		env:     env, links: links, handler: handler,
-		replicas: map[string]*Replica{}, sharedCounts: link.WatchCounts{}, spareQueues: map[*link.Peer]*spareQueue{},
+		env: env, links: links, handler: handler, registry: registry,
+		replicas: map[string]*Replica{}, spareQueues: map[*link.Peer]*spareQueue{},
 	}
 	engine.responses.disk = env.Disk
 	engine.retransmitter.timer = env.Clock.NewTimer(engine.retransmitter.checkLeaders)
 	engine.lag = lagTracker{engine: engine, expiries: map[groupMember]time.Duration{}, timer: env.Clock.NewTimer(engine.lag.reviewMembers)}
 	engine.tails = newTailCache(env)
-	engine.states = newStateCache(env.Clock)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)
-	engine.unregistered = loadUnregisteredReplicas(engine)
-	engine.applyStoredDamage()
+	engine.openCatalog()
 	engine.discardIncompleteTransfers()
-	engine.loadDormantKeys()
-	engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {
-		engine.countReplica(state, 1)
-		if engine.states.Len() < bootStateCacheSize {
-			engine.cacheState(key, state)
-		}
-		return true
-	})
 	return engine
 }
+
+// Catalog returns the metadata of the node's replicas. Only the engine changes an active replica in it.
+func (e *Engine) Catalog() *catalog.Catalog { return e.catalog }
 
 // Find returns the replica of key if it is loaded, or nil.
 func (e *Engine) Find(key string) *Replica { return e.replicas[key] }
@@ -158,7 +151,7 @@ func (e *Engine) Load(key string) *Replica {
 	if replica := e.replicas[key]; replica != nil {
 		return replica
 	}
-	state := e.readState(key)
+	state := e.catalog.FindState(key)
 	if state == nil {
 		return nil
 	}
@@ -168,12 +161,12 @@ func (e *Engine) Load(key string) *Replica {
 // ListLoaded returns the loaded replicas.
 func (e *Engine) ListLoaded() []*Replica { return slices.Clone(e.loaded) }
 
-// SharedCount returns the number of stored replicas whose group has a member on peer.
-func (e *Engine) SharedCount(peer *link.Peer) int { return e.sharedCounts[peer] }
-
 // Statistics returns the current counts.
 func (e *Engine) Statistics() Statistics {
 	statistics := e.statistics
+	counts := e.catalog.GetCounts()
+	statistics.StoredReplicas, statistics.RecoveringReplicas = counts.Active, counts.Recovering
+	statistics.QuarantinedReplicas, statistics.UnregisteredReplicas = counts.Quarantined, counts.Unregistered
 	statistics.LoadedReplicas = len(e.loaded)
 	statistics.DamagedRanges = len(e.damage.acknowledged) + len(e.damage.current)
 	return statistics

@@ -54,7 +54,7 @@ func (a *applier) recordFormerHolders(previous *wire.Configuration) {
 // releaseStorage deletes the log and the values with id. The store's files may keep their bytes, so it
 // notes id for the deletion of the document. Erasing at each move instead would cost a flush of the store.
 func (e *Engine) releaseStorage(key string, id storageID) {
-	if e.readForwardingPointer(key).GetConfiguration().GetDeleted() {
+	if e.catalog.ReadForwardingPointer(key).GetConfiguration().GetDeleted() {
 		e.env.Disk.EraseRange(id.getBounds())
 		return
 	}

@@ -28,6 +28,7 @@ type fixture struct {
 // are nil, so a call that no test expects panics.
 type fixtureHost struct {
 	Handler
+	Registry
 	StateMachine
 	host.Network
 	connectionCount host.ConnectionID
@@ -90,7 +91,7 @@ func newFixture(t *testing.T) fixture {
 		Self:      configuration.Members[0].Node, BootID: 1, Clock: clock, Random: rand.New(rand.NewPCG(1, 1)), Network: h,
 		Disk: host.NewDisk(memory.New(func(syncID uint64) { h.lastSyncID = syncID }), clock), Logger: slog.New(slog.DiscardHandler),
 	}
-	engine := NewEngine(env, link.NewManager(env, fixtureLinkHandler{}), h)
+	engine := NewEngine(env, link.NewManager(env, fixtureLinkHandler{}), h, h)
 	key := location.DocumentKey("notes")
 	require.NoError(t, engine.Prepare(&wire.KeyedRecord{Key: key, Record: &wire.Record{Epoch: 1, OwnerId: 1, Configuration: configuration}}))
 	return fixture{engine.LoadGroup(key, configuration.GroupId), h}

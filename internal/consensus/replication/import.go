@@ -159,9 +159,9 @@ func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
 	if err := i.checkInstall(replica, header); err != nil {
 		i.Discard()
 		// The next transfer succeeds if the home shard has its history, and not the one that this node knows.
-		if known := engine.FindRecord(key); known != nil && !location.IsShardKey(key) &&
+		if known := engine.catalog.FindRecord(key); known != nil && !location.IsShardKey(key) &&
 			!location.IsSameHistory(known.Configuration, header.Record.Configuration) {
-			engine.handler.RequestComparison(key)
+			engine.registry.RequestComparison(key)
 		}
 		return err
 	}
@@ -184,11 +184,11 @@ func (i *Import) checkInstall(replica *Replica, header *wire.TransferHeader) err
 	if i.isDamaged() || e.quarantine.forbidsReplica(key, configuration.GroupId, header.ReplicaId) {
 		return errors.New("the replica or the transferred state is damaged")
 	}
-	if e.unregistered.hasHistory(key, configuration) || e.handler.IsVoid(key) {
+	if e.unregistered.hasHistory(key, configuration) || e.registry.IsVoid(key) {
 		return errors.New("the node has not compared the key with its revived home shard")
 	}
 	if replica == nil {
-		if known := e.readForwardingPointer(key).GetConfiguration(); known.GetGeneration() > configuration.Generation ||
+		if known := e.catalog.ReadForwardingPointer(key).GetConfiguration(); known.GetGeneration() > configuration.Generation ||
 			known != nil && known.Generation == configuration.Generation &&
 				(known.GroupId != configuration.GroupId || known.Deleted || location.IsRemoved(known, header.ReplicaId)) {
 			return errors.New("the replica was removed")
@@ -225,11 +225,11 @@ func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) {
 		if replica.state.Term == state.Term && replica.state.Vote != 0 {
 			state.Vote = replica.state.Vote
 		}
-		engine.deleteState(key, replica.state)
+		engine.deleteReplica(key, replica.state)
 		engine.releaseStorage(key, replica.getLogStore().id)
 	}
 	engine.env.Disk.Delete(disk.TableIncomplete.NumericKey(uint64(i.id)))
 	engine.DiscardCopy(key)
-	engine.env.Disk.Delete(disk.TableForwarding.Key(key))
-	engine.createState(key, state)
+	engine.catalog.DeleteForwardingPointer(key)
+	engine.catalog.CreateState(key, state)
 }

@@ -79,7 +79,7 @@ func (r *Replica) handleHealthChange(changed *endpoint) {
 }
 
 func (e *Engine) visitShared(peer *link.Peer, visit func(*Replica, *endpoint)) {
-	if e.sharedCounts[peer] == 0 {
+	if e.catalog.CountShared(peer) == 0 {
 		return
 	}
 	for _, replica := range e.ListLoaded() {

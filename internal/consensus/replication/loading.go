@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -29,7 +30,7 @@ func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 	}
 	replica := newReplica(e, key, state, tail)
 	replica.loadedIndex = len(e.loaded)
-	e.states.Remove(key)
+	e.catalog.PinState(key, state)
 	e.replicas[key] = replica
 	e.loaded = append(e.loaded, replica)
 	e.unloadTimer.RunWithin(unloadInterval)
@@ -71,16 +72,10 @@ func (r *Replica) isIdle(isMemoryShort bool) bool {
 	case r.pinCount > 0 || idleDuration < minimumIdleTimeout || r.election.phase != electionIdle:
 		return false
 	case r.leadership != nil:
-		return !r.isMonitored && !HasOwnerDuties(r.state) && (!r.hasServed || isMemoryShort || idleDuration >= ownerIdleTimeout)
+		return !r.isMonitored && !catalog.HasOwnerDuties(r.state) && (!r.hasServed || isMemoryShort || idleDuration >= ownerIdleTimeout)
 	default:
 		return r.core.LeaderID() == 0 || !r.core.IsVoter() || r.Configuration().Deleted || idleDuration >= followerIdleTimeout
 	}
-}
-
-// HasOwnerDuties reports whether the owner has a move, a deletion or a revival to finish or a record to publish.
-func HasOwnerDuties(state *wire.ReplicaState) bool {
-	configuration := state.Record.Configuration
-	return configuration.TargetOwnerId != 0 || configuration.Deleted || !IsPublished(state) || len(configuration.Members) == 1
 }
 
 // closeIdle unloads an idle replica. An owner first sends its commit index, so that every replica is
@@ -109,8 +104,17 @@ func (r *Replica) unloadFromMemory() {
 	engine.loaded[lastIndex] = nil
 	engine.loaded = engine.loaded[:lastIndex]
 	delete(engine.replicas, r.key)
+	engine.catalog.UnpinState(r.key)
 	if r.election.phase != electionIdle {
 		// The waiters may load the key again, so they run after the caller has finished with it.
 		r.election.timer.Reset(0)
 	}
+}
+
+// deleteReplica unloads the active replica of key and deletes it from the catalog. Its data stays.
+func (e *Engine) deleteReplica(key string, state *wire.ReplicaState) {
+	if replica := e.replicas[key]; replica != nil {
+		replica.unloadFromMemory()
+	}
+	e.catalog.DeleteState(key, state)
 }

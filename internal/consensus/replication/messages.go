@@ -20,7 +20,7 @@ type envelope interface {
 // removed, it tells the sender so and returns nil (I7).
 func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *Replica {
 	replica := e.LoadGroup(key, message.GetGroupId())
-	record := e.FindRecord(key)
+	record := e.catalog.FindRecord(key)
 	if configuration := record.GetConfiguration(); configuration.GetGroupId() == message.GetGroupId() &&
 		(location.IsRemoved(configuration, message.GetFrom()) || replica == nil && configuration.Deleted) {
 		// A deleted record erases replicas, which must wait for the home shard (I6). Only a
@@ -64,7 +64,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		return
 	}
 	if replica == nil && !message.Urgent && e.isRecipientRecovering(key, message) {
-		e.reportUnknownSender(key, e.FindState(key), from, message)
+		e.reportUnknownSender(key, e.catalog.FindState(key), from, message)
 		e.handler.HandleUnrecovered()
 		return
 	}

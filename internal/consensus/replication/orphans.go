@@ -4,11 +4,19 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+)
+
+const (
+	// orphanSliceSize storage IDs are listed in one turn.
+	orphanSliceSize  = 64
+	orphanSlicePause = 500 * time.Microsecond
 )
 
 // These hold the bounds of the damage in the catalog, until its orphans are erased.
@@ -86,9 +94,9 @@ func (e *Engine) QuarantineIfForgotten(key string, record *wire.Record) {
 			continue
 		}
 		forgotten := &wire.ReplicaState{ReplicaId: member.ReplicaId, Record: record}
-		verdict := location.JudgeReplica(configuration, member.ReplicaId, e.newEvidence(key, e.FindRecord(key), location.SourcePeer))
-		_, isDormant := e.env.Disk.Get(makeDormantKey(key, configuration.GroupId))
-		if isDormant || e.FindState(key).GetReplicaId() == member.ReplicaId || verdict == location.VerdictErase ||
+		verdict := location.JudgeReplica(configuration, member.ReplicaId, e.newEvidence(key, e.catalog.FindRecord(key), location.SourcePeer))
+		isDormant := e.catalog.FindDormant(key, configuration.GroupId) != nil
+		if isDormant || e.catalog.FindState(key).GetReplicaId() == member.ReplicaId || verdict == location.VerdictErase ||
 			e.quarantine.forbidsReplica(key, configuration.GroupId, member.ReplicaId) {
 			continue
 		}
@@ -114,7 +122,7 @@ func (c *orphanCollector) listCandidates(start []byte) {
 	e := c.engine
 	// Further damage interrupts a slice, and is acknowledged before long.
 	_ = host.CatchDamage(func() {
-		for count := 0; start != nil && count < sweepSliceSize; count++ {
+		for count := 0; start != nil && count < orphanSliceSize; count++ {
 			var next []byte
 			e.env.Disk.Scan(start, disk.ReplicaData.End, func(key, _ []byte) bool {
 				id := storageID(binary.BigEndian.Uint64(key[1:]))
@@ -125,7 +133,7 @@ func (c *orphanCollector) listCandidates(start []byte) {
 		}
 	})
 	if start != nil {
-		e.env.Clock.AfterFunc(sweepPause, func() { c.listCandidates(start) })
+		e.env.Clock.AfterFunc(orphanSlicePause, func() { c.listCandidates(start) })
 		return
 	}
 	// An ID passes from a retained copy to an import, a replica and the quarantine, so checks in that order miss none.
@@ -134,8 +142,8 @@ func (c *orphanCollector) listCandidates(start []byte) {
 		return true
 	})
 	c.excludeTable(disk.TableIncomplete)
-	c.excludeTable(disk.TableUnregistered)
-	e.NewSweep(1, c).RequestPass(0)
+	c.excludeTable(catalog.Unregistered.Table())
+	e.catalog.NewSweep(1, c).RequestPass(0)
 }
 
 func (c *orphanCollector) excludeTable(table disk.Table) {
@@ -146,19 +154,19 @@ func (c *orphanCollector) excludeTable(table disk.Table) {
 	})
 }
 
-// StartPass implements SweepHandler.
+// StartPass implements catalog.SweepHandler.
 func (c *orphanCollector) StartPass() {}
 
-// VisitReplica implements SweepHandler.
+// VisitReplica implements catalog.SweepHandler.
 func (c *orphanCollector) VisitReplica(_ string, state *wire.ReplicaState, done func()) {
 	delete(c.candidates, storageID(state.StorageId))
 	done()
 }
 
-// EndPass implements SweepHandler. It erases the data, because its document may have been deleted.
+// EndPass implements catalog.SweepHandler. It erases the data, because its document may have been deleted.
 func (c *orphanCollector) EndPass() {
 	// A replica may have left the catalog during the pass.
-	c.excludeTable(disk.TableUnregistered)
+	c.excludeTable(catalog.Unregistered.Table())
 	for _, id := range slices.Sorted(maps.Keys(c.candidates)) {
 		c.engine.env.Disk.EraseRange(id.getBounds())
 	}

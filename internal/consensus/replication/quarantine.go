@@ -1,11 +1,10 @@
 package replication
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -17,71 +16,54 @@ const (
 	lossReportBatchSize = 128
 )
 
-// quarantine holds the replicas with damaged data until their groups have removed them. Such a replica is
-// absent from the catalog, so it neither votes nor answers, and it counts as lost. Its bytes stay, because
+// quarantine looks after the replicas with damaged data until their groups have removed them. Such a replica is
+// not active, so it neither votes nor answers, and it counts as lost. Its bytes stay, because
 // they may be the last copy of an edit.
 type quarantine struct {
-	engine *Engine
-	// states has several replicas for a key if the replacement on this node was damaged too.
-	states      map[string][]*wire.ReplicaState
+	engine      *Engine
 	reportTimer *host.Timer
 	isReporting bool
 	passCount   int
 }
 
-func makeQuarantineKey(key string, state *wire.ReplicaState) []byte {
-	return append(disk.TableQuarantined.NumericKey(state.StorageId), key...)
-}
-
 func newQuarantine(e *Engine) *quarantine {
-	q := &quarantine{engine: e, states: map[string][]*wire.ReplicaState{}}
+	q := &quarantine{engine: e}
 	q.reportTimer = e.env.Clock.NewTimer(q.startPass)
-	start, end := disk.TableQuarantined.Bounds()
-	e.env.Disk.Scan(start, end, func(storeKey, value []byte) bool {
-		q.trackReplica(string(storeKey[storagePrefixLength:]), disk.Decode[wire.ReplicaState](value))
-		return true
-	})
+	if !q.isEmpty() {
+		q.reportTimer.RunWithin(lossReportInterval)
+	}
 	return q
 }
 
-func (q *quarantine) trackReplica(key string, state *wire.ReplicaState) {
-	q.states[key] = append(q.states[key], state)
-	q.engine.statistics.QuarantinedReplicas++
-	q.reportTimer.RunWithin(lossReportInterval)
+func (q *quarantine) isEmpty() bool { return q.engine.catalog.GetCounts().Quarantined == 0 }
+
+// listStates returns several replicas if the replacement on this node was damaged too.
+func (q *quarantine) listStates(key string) []*wire.ReplicaState {
+	return q.engine.catalog.ListInactive(catalog.Quarantined, key)
 }
 
 // addReplica quarantines the replica of key, unless it has left the storage with id meanwhile.
 func (q *quarantine) addReplica(key string, id storageID) {
 	e := q.engine
-	state := e.FindState(key)
+	state := e.catalog.FindState(key)
 	if state.GetStorageId() != uint64(id) {
 		return
 	}
 	q.storeReplica(key, state)
-	e.deleteState(key, state)
+	e.deleteReplica(key, state)
 }
 
 func (q *quarantine) storeReplica(key string, state *wire.ReplicaState) {
 	e := q.engine
 	e.env.Logger.Warn("quarantined a damaged replica", "key", key, "replica_id", state.ReplicaId)
-	q.trackReplica(key, state)
-	e.env.Disk.Set(makeQuarantineKey(key, state), disk.Encode(state))
+	e.catalog.AddInactive(catalog.Quarantined, key, state)
+	q.reportTimer.RunWithin(lossReportInterval)
 	e.env.Clock.AfterFunc(0, func() { q.reportLoss(key, state, 0) })
-}
-
-// ListQuarantined returns up to limit quarantined replicas. They are in key order, so that several nodes list the same groups.
-func (e *Engine) ListQuarantined(limit int) (replicas []*wire.QuarantinedReplica) {
-	for _, key := range slices.Sorted(maps.Keys(e.quarantine.states)) {
-		for _, state := range e.quarantine.states[key] {
-			replicas = append(replicas, &wire.QuarantinedReplica{GroupId: state.Record.Configuration.GroupId, ReplicaId: state.ReplicaId})
-		}
-	}
-	return replicas[:min(len(replicas), limit)]
 }
 
 // forbidsReplica reports whether replicaID is a quarantined replica of the group, or an earlier one on this node.
 func (q *quarantine) forbidsReplica(key string, groupID, replicaID uint64) bool {
-	return slices.ContainsFunc(q.states[key], func(state *wire.ReplicaState) bool {
+	return slices.ContainsFunc(q.listStates(key), func(state *wire.ReplicaState) bool {
 		return state.Record.Configuration.GroupId == groupID && replicaID <= state.ReplicaId
 	})
 }
@@ -107,24 +89,24 @@ func (q *quarantine) startPass() {
 	if !q.isReporting {
 		q.isReporting = true
 		q.passCount++
-		q.reportBatch(slices.Sorted(maps.Keys(q.states)))
+		q.reportBatch(q.engine.catalog.ListInactiveKeys(catalog.Quarantined))
 	}
 }
 
 // reportBatch also reads each registered record, in case the node has missed the replica's removal.
 func (q *quarantine) reportBatch(keys []string) {
 	if len(keys) == 0 {
-		if q.isReporting = false; len(q.states) > 0 {
+		if q.isReporting = false; !q.isEmpty() {
 			q.reportTimer.Reset(lossReportInterval)
 		}
 		return
 	}
 	e, count := q.engine, min(len(keys), lossReportBatchSize)
 	host.RunForEach(keys[:count], func(key string, finish func()) {
-		for _, state := range q.states[key] {
+		for _, state := range q.listStates(key) {
 			q.reportLoss(key, state, q.passCount)
 		}
-		e.handler.ReadHomeShard(key, func(record *wire.Record, _ *wire.Error) {
+		e.registry.ReadHomeShard(key, func(record *wire.Record, _ *wire.Error) {
 			if record != nil {
 				e.HandleRemoval(key, record)
 			}
@@ -136,27 +118,21 @@ func (q *quarantine) reportBatch(keys []string) {
 // releaseReplicas deletes the quarantined replicas of key that the committed record excludes.
 func (q *quarantine) releaseReplicas(key string, record *wire.Record, evidence location.Evidence) {
 	e := q.engine
-	remaining := slices.DeleteFunc(q.states[key], func(state *wire.ReplicaState) bool {
+	for _, state := range q.listStates(key) {
 		if verdict := location.JudgeReplica(state.Record.Configuration, state.ReplicaId, evidence); verdict != location.VerdictErase {
 			if verdict == location.VerdictConflict && evidence.Source == location.SourcePeer {
-				e.handler.RequestComparison(key)
+				e.registry.RequestComparison(key)
 			}
-			return false
+			continue
 		}
 		// From now on the pointer, or a later replica, keeps a late transfer from creating this one again.
-		if pointer := e.readForwardingPointer(key); e.FindState(key) == nil && (pointer == nil || location.IsNewer(record, pointer)) {
-			e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
+		if pointer := e.catalog.ReadForwardingPointer(key); e.catalog.FindState(key) == nil && (pointer == nil || location.IsNewer(record, pointer)) {
+			e.catalog.WriteForwardingPointer(key, record)
 		}
-		e.env.Disk.Delete(makeQuarantineKey(key, state))
+		e.catalog.DeleteInactive(catalog.Quarantined, key, state)
 		e.releaseStorage(key, storageID(state.StorageId))
-		if e.statistics.QuarantinedReplicas--; e.statistics.QuarantinedReplicas == 0 {
+		if q.isEmpty() {
 			e.discardDamagedData()
 		}
-		return true
-	})
-	if len(remaining) == 0 {
-		delete(q.states, key)
-	} else {
-		q.states[key] = remaining
 	}
 }

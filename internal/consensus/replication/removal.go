@@ -3,7 +3,6 @@ package replication
 import (
 	"time"
 
-	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -40,7 +39,7 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	e.StartDormant(key, record.GetConfiguration().GetGroupId())
 	verdict := e.applyEvidence(key, record, location.SourcePeer)
 	if verdict == location.VerdictConflict {
-		e.handler.RequestComparison(key)
+		e.registry.RequestComparison(key)
 	}
 	if pointer := e.findPointer(key); pointer != nil && record.GetConfiguration().GetGeneration() > pointer.Configuration.Generation {
 		e.storePointer(key, record)
@@ -51,12 +50,12 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 // ApplyRegistration applies the result of a read of the home shard, which is nil for a free key. known is the configuration
 // of FindRecord before the read. It is HandleRemoval, but sets a replica aside that conflicts with registered.
 func (e *Engine) ApplyRegistration(key string, known *wire.Configuration, registered *wire.Record, source location.Source) {
-	if !location.IsSameHistory(known, e.FindRecord(key).GetConfiguration()) {
-		e.handler.RequestComparison(key) // The present history may have been registered after the read.
+	if !location.IsSameHistory(known, e.catalog.FindRecord(key).GetConfiguration()) {
+		e.registry.RequestComparison(key) // The present history may have been registered after the read.
 		return
 	}
 	if e.applyEvidence(key, registered, source) == location.VerdictConflict {
-		e.unregistered.setAside(key, e.FindState(key))
+		e.unregistered.setAside(key, e.catalog.FindState(key))
 		e.unregistered.applyEvidence(key, e.newEvidence(key, registered, source))
 	}
 	// A pointer of another history would mislead routers, and refuse the replicas of the registered one.
@@ -65,7 +64,7 @@ func (e *Engine) ApplyRegistration(key string, known *wire.Configuration, regist
 	case pointer == nil || location.IsSameHistory(pointer, registered.GetConfiguration()) ||
 		location.JudgeReplica(pointer, 0, e.newEvidence(key, registered, source)) == location.VerdictKeep:
 	case registered == nil:
-		e.env.Disk.Delete(disk.TableForwarding.Key(key))
+		e.catalog.DeleteForwardingPointer(key)
 	default:
 		e.storePointer(key, registered)
 	}
@@ -74,7 +73,7 @@ func (e *Engine) ApplyRegistration(key string, known *wire.Configuration, regist
 func (e *Engine) newEvidence(key string, record *wire.Record, source location.Source) location.Evidence {
 	return location.Evidence{
 		Configuration: record.GetConfiguration(), Source: source,
-		IsRevived: e.handler.HasRevivedHomeShard(key), IsVoid: e.handler.IsVoid(key),
+		IsRevived: e.registry.HasRevivedHomeShard(key), IsVoid: e.registry.IsVoid(key),
 	}
 }
 
@@ -87,7 +86,7 @@ func (e *Engine) applyEvidence(key string, record *wire.Record, source location.
 		e.DiscardCopy(key)
 		e.eraseReleasedStorage(key)
 	}
-	state := e.FindState(key)
+	state := e.catalog.FindState(key)
 	if state == nil {
 		return location.VerdictKeep
 	}
@@ -98,22 +97,31 @@ func (e *Engine) applyEvidence(key string, record *wire.Record, source location.
 		e.eraseAtFormerHolders(key, record, storageID(state.StorageId))
 	}
 	replica := e.replicas[key]
-	e.deleteState(key, state)
-	e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
+	e.deleteReplica(key, state)
+	e.catalog.WriteForwardingPointer(key, record)
 	e.retainOrRelease(key, state, replica, configuration)
 	e.handler.HandleRecord(key, record)
 	return location.VerdictErase
 }
 
+// UpdateForwardingPointer replaces the forwarding pointer of key, if there is one and it is older.
+func (e *Engine) UpdateForwardingPointer(key string, record *wire.Record) {
+	// A pointer to a deleted document tells replicas to erase it, which only a Removal may start.
+	if pointer := e.catalog.ReadForwardingPointer(key); pointer != nil && location.IsNewer(record, pointer) && !record.Configuration.Deleted &&
+		!location.IsUnregistered(pointer.Configuration, record) {
+		e.catalog.WriteForwardingPointer(key, record)
+	}
+}
+
 // findPointer returns the forwarding pointer of key, or nil if there is none or the node has a replica.
 func (e *Engine) findPointer(key string) *wire.Record {
-	if e.FindState(key) != nil {
+	if e.catalog.FindState(key) != nil {
 		return nil
 	}
-	return e.readForwardingPointer(key)
+	return e.catalog.ReadForwardingPointer(key)
 }
 
 func (e *Engine) storePointer(key string, record *wire.Record) {
-	e.env.Disk.Set(disk.TableForwarding.Key(key), disk.Encode(record))
+	e.catalog.WriteForwardingPointer(key, record)
 	e.handler.HandleRecord(key, record)
 }

@@ -20,7 +20,7 @@ type conflictFixture struct {
 }
 
 func (c *conflictFixture) RequestComparison(key string) {
-	c.base.engine.ApplyRegistration(key, c.base.engine.FindRecord(key).Configuration, c.registered, location.SourceDecision)
+	c.base.engine.ApplyRegistration(key, c.base.engine.catalog.FindRecord(key).Configuration, c.registered, location.SourceDecision)
 }
 
 func newConflictFixture(t *testing.T, isDeleted bool) *conflictFixture {
@@ -60,7 +60,7 @@ func TestTombstoneRefusesAGroupThatIsNotRegisteredAsLive(t *testing.T) {
 	deletedOther.Configuration.Deleted = true
 	for _, c.registered = range []*wire.Record{nil, c.pointer, c.base.Record(), deletedOther, deletedOther} {
 		require.Error(t, c.installReplica(c.other))
-		require.True(t, c.base.engine.FindRecord(c.base.key).Configuration.Deleted)
+		require.True(t, c.base.engine.catalog.FindRecord(c.base.key).Configuration.Deleted)
 	}
 }
 
@@ -70,7 +70,7 @@ func TestHintOfAnEqualGenerationKeepsTheTombstone(t *testing.T) {
 		record.Epoch = uint64(index) + 2
 		c.base.engine.UpdateForwardingPointer(c.base.key, record)
 	}
-	require.Equal(t, disk.Encode(c.pointer), disk.Encode(c.base.engine.FindRecord(c.base.key)))
+	require.Equal(t, disk.Encode(c.pointer), disk.Encode(c.base.engine.catalog.FindRecord(c.base.key)))
 	require.Error(t, c.installReplica(c.base.Record()))
 }
 

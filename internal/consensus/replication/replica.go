@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -107,16 +108,10 @@ func (r *Replica) Values() Values {
 }
 
 // IsRecovering reports whether the replica must not vote, acknowledge or answer yet (I8).
-func (r *Replica) IsRecovering() bool { return r.engine.IsRecovering(r.state) }
+func (r *Replica) IsRecovering() bool { return r.engine.catalog.IsRecovering(r.state) }
 
 // IsPublished reports whether the home shard has acknowledged the current owner and configuration.
-func (r *Replica) IsPublished() bool { return IsPublished(r.state) }
-
-// IsPublished reports whether the home shard has acknowledged the owner and configuration of state.
-// It is meaningful on the owner only.
-func IsPublished(state *wire.ReplicaState) bool {
-	return state.PublishedIndex == state.Record.Configuration.Index
-}
+func (r *Replica) IsPublished() bool { return catalog.IsPublished(r.state) }
 
 // MarkPublished notes that the home shard has committed record.
 func (r *Replica) MarkPublished(record *wire.Record) {
@@ -127,6 +122,6 @@ func (r *Replica) MarkPublished(record *wire.Record) {
 	}
 }
 
-func (r *Replica) saveState() { r.engine.writeState(r.key, r.state) }
+func (r *Replica) saveState() { r.engine.catalog.WriteState(r.key, r.state) }
 
 func (r *Replica) getLogStore() logStore { return newLogStore(r.engine.env.Disk, r.state) }

@@ -9,15 +9,10 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// IsRecovering reports whether the replica with state has not recovered in this boot (I8).
-func (e *Engine) IsRecovering(state *wire.ReplicaState) bool {
-	return state.RecoveredBootId != e.env.BootID
-}
-
 // IsIntact reports whether the replica with state was created or has recovered in this boot, and its
 // log has reached its minimum. Only such a replica is sure to remember everything that it helped to commit.
 func (e *Engine) IsIntact(key string, state *wire.ReplicaState) bool {
-	return !e.IsRecovering(state) && e.HasReachedMinimum(key, state)
+	return !e.catalog.IsRecovering(state) && e.HasReachedMinimum(key, state)
 }
 
 // HasReachedMinimum reports whether the log has caught up with the minimum of the replica's last recovery.
@@ -31,8 +26,8 @@ func (e *Engine) HasReachedMinimum(key string, state *wire.ReplicaState) bool {
 }
 
 func (e *Engine) isRecipientRecovering(key string, message *wire.RaftMessage) bool {
-	state := e.FindState(key)
-	return state != nil && state.ReplicaId == message.To && state.Record.Configuration.GroupId == message.GroupId && e.IsRecovering(state)
+	state := e.catalog.FindState(key)
+	return state != nil && state.ReplicaId == message.To && state.Record.Configuration.GroupId == message.GroupId && e.catalog.IsRecovering(state)
 }
 
 // deferredMessage waits for the recovery of its recipient, which saves the sender a timeout.
@@ -73,9 +68,9 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	if report := e.unregistered.answerQuery(query); report != nil {
 		return report
 	}
-	state := e.FindState(query.Key)
+	state := e.catalog.FindState(query.Key)
 	if state == nil && e.StartDormant(query.Key, query.GroupId) {
-		state = e.FindState(query.Key)
+		state = e.catalog.FindState(query.Key)
 		// No sweep has seen the replica, which may have to recover or may have been replaced.
 		e.env.Clock.AfterFunc(0, func() { e.handler.HandleRecoveryDemand(query.Key) })
 	}
@@ -87,7 +82,7 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	}
 	record := state.GetRecord()
 	if state == nil {
-		record = e.readForwardingPointer(query.Key)
+		record = e.catalog.ReadForwardingPointer(query.Key)
 	}
 	configuration := record.GetConfiguration()
 	switch {
@@ -154,7 +149,7 @@ func (e *Engine) ForgetLostLeader(key string, lostID uint64) {
 // log is behind minimum it supports no candidate that is too (I8). For a replica that has recovered,
 // it only replaces minimum.
 func (e *Engine) CompleteRecovery(key string, state *wire.ReplicaState, term uint64, minimum raft.Position) {
-	if e.IsRecovering(state) {
+	if e.catalog.IsRecovering(state) {
 		state.Term = max(state.Term, term)
 		state.Vote = state.ReplicaId
 	}
@@ -165,12 +160,8 @@ func (e *Engine) CompleteRecovery(key string, state *wire.ReplicaState, term uin
 // ResumeReplica lets the replica of key take part again with the term, the vote and the minimum of
 // state. The caller has established that these are current.
 func (e *Engine) ResumeReplica(key string, state *wire.ReplicaState) {
-	wasRecovering := e.IsRecovering(state)
-	if wasRecovering {
-		state.RecoveredBootId = e.env.BootID
-		e.statistics.RecoveringReplicas--
-	}
-	e.writeState(key, state)
+	wasRecovering := e.catalog.IsRecovering(state)
+	e.catalog.MarkRecovered(key, state)
 	replica := e.replicas[key]
 	if replica == nil {
 		return

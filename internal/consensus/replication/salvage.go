@@ -22,14 +22,14 @@ var errNotUnregistered = errors.New("the node no longer has the unregistered rep
 // ListUnregistered returns the unregistered replicas of the next keys after afterKey.
 func (e *Engine) ListUnregistered(afterKey string) *wire.SalvageResult {
 	result := &wire.SalvageResult{}
-	for _, key := range e.ListUnregisteredKeys() {
+	for _, key := range e.unregistered.listKeys() {
 		if key <= afterKey {
 			continue
 		}
 		if result.More = len(result.Replicas) >= maxListedReplicaCount; result.More {
 			break
 		}
-		for _, state := range e.unregistered.states[key] {
+		for _, state := range e.unregistered.listStates(key) {
 			last := getCheckpoint(state)
 			storageID(state.StorageId).catchDamage(func() { last = e.tails.summarizeTail(state).last })
 			result.Replicas = append(result.Replicas, &wire.UnregisteredReplica{Key: key, State: state.CloneVT(), LastTerm: last.Term, LastIndex: last.Index})
@@ -39,8 +39,8 @@ func (e *Engine) ListUnregistered(afterKey string) *wire.SalvageResult {
 }
 
 func (u *unregisteredReplicas) findByStorage(key string, id uint64) *wire.ReplicaState {
-	if index := slices.IndexFunc(u.states[key], func(state *wire.ReplicaState) bool { return state.StorageId == id }); index >= 0 {
-		return u.states[key][index]
+	if index := slices.IndexFunc(u.listStates(key), func(state *wire.ReplicaState) bool { return state.StorageId == id }); index >= 0 {
+		return u.listStates(key)[index]
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
@@ -8,9 +10,12 @@ import (
 	"github.com/bivane/fabric/internal/host"
 )
 
+// tailCacheLifetime keeps the cache out of an idle node's memory.
+const tailCacheLifetime = 10 * time.Second
+
 const (
 	maxTailSummaryCount = 32768
-	// maxCachedTailBytes bounds the entries that are cached within one stateCacheLifetime.
+	// maxCachedTailBytes bounds the entries that are cached within one tailCacheLifetime.
 	maxCachedTailBytes = 32 << 20
 	// entryOverheadBytes approximates the memory of a decoded entry without its data.
 	entryOverheadBytes = 128
@@ -65,7 +70,7 @@ func (c *tailCache) addEntries(id uint64, entries []*wire.Entry) {
 	}
 	if addedBytes <= maxCachedTailBytes {
 		c.entries[id], c.addedBytes = entries, addedBytes
-		c.purgeTimer.RunWithin(stateCacheLifetime)
+		c.purgeTimer.RunWithin(tailCacheLifetime)
 	}
 }
 

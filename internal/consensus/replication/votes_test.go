@@ -32,7 +32,7 @@ func TestStateTransferKeepsTheVoteOfItsTerm(t *testing.T) {
 	require.NoError(t, f.engine.NewImport(f.key).Install(f.endpoints.findByID(2).peer, &wire.TransferHeader{
 		Record: f.Record(), SenderId: 2, ReplicaId: f.ID(), Term: 3, AppliedTerm: 3, AppliedIndex: 9, TruncatedTerm: 3, TruncatedIndex: 9,
 	}))
-	installed := f.engine.FindState(f.key)
+	installed := f.engine.catalog.FindState(f.key)
 	require.Equal(t, uint64(9), installed.Commit)
 	require.Equal(t, uint64(2), installed.Vote)
 }

@@ -190,7 +190,7 @@ func (r *ageingRun) sampleAvailability() {
 			}
 			engine := getFabric(r.FindNode(voter.Node.Address)).Engine()
 			state := invariant.ReadState(r.FindNode(voter.Node.Address).Disk.Written(), d.key)
-			return state.GetReplicaId() == voter.ReplicaId && !engine.IsRecovering(state)
+			return state.GetReplicaId() == voter.ReplicaId && !engine.Catalog().IsRecovering(state)
 		}
 		if !location.HasQuorum(d.group.Configuration(), isServing) {
 			r.result.UnavailableTime += time.Second

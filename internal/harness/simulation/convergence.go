@@ -105,18 +105,18 @@ func (c *cluster) checkStore(node *world.Node) (err error) {
 	}
 	engine := getFabric(node).Engine()
 	storageIDs := map[uint64]bool{}
-	engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {
+	engine.Catalog().ScanStates("", func(key string, state *wire.ReplicaState) bool {
 		storageIDs[state.StorageId] = true
 		if committed := c.monitor.GetGroup(key).Configuration(); committed.GetDeleted() ||
 			location.FindMember(committed, state.ReplicaId) == nil {
 			err = fmt.Errorf("replica %d of %s is not a member: %v", state.ReplicaId, key, summary{state})
-		} else if engine.IsRecovering(state) {
+		} else if engine.Catalog().IsRecovering(state) {
 			err = fmt.Errorf("replica %d of %s has not recovered", state.ReplicaId, key)
 		}
 		return err == nil
 	})
 	engine.ScanCopies("", func(key string, retained *wire.RetainedCopy) bool {
-		if storageIDs[retained.StorageId] = true; engine.FindState(key) != nil {
+		if storageIDs[retained.StorageId] = true; engine.Catalog().FindState(key) != nil {
 			err = fmt.Errorf("%s has both a replica and a retained copy", key)
 		}
 		return true

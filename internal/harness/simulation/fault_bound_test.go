@@ -54,7 +54,7 @@ func TestFaultBoundAllowsOnlyAMinorityOfAShardsFormerVoters(t *testing.T) {
 	shardKey, former := location.HomeShardKey(s.key), s.Nodes()[:3]
 	for _, node := range former {
 		setDraining(node, true)
-		s.runUntil(func() bool { return getFabric(node).Engine().FindState(shardKey) == nil })
+		s.runUntil(func() bool { return getFabric(node).Engine().Catalog().FindState(shardKey) == nil })
 	}
 	s.runFor(time.Second)
 	require.True(t, s.canWipe(former[:2]...))

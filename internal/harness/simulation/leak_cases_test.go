@@ -44,7 +44,7 @@ func TestStaleHomeShardReplicasFindTheirRemovalAlthoughAttemptsFailSlowly(t *tes
 	s := newScript(t)
 	former := s.listShardVoters()
 	s.machines[former[0].Index].extraRTT = 150 * time.Millisecond
-	stale := getFabric(former[0]).Engine().FindRecord(scriptShardKey)
+	stale := getFabric(former[0]).Engine().Catalog().FindRecord(scriptShardKey)
 	rollBack := s.copyDisk(former[0].Self.Site)
 	heal := s.partitionSites(joinSites(former[3:]...), anySite)
 	s.drainHomeShard()

@@ -47,7 +47,7 @@ func TestFormerVotersOnOldDisksBecomeForwardingPointers(t *testing.T) {
 				rollBack()
 			}
 			s.runUntilDiscarded("ABC")
-			require.Equal(t, isDeleted, getFabric(s.getNode("A")).Engine().FindRecord(s.key).Configuration.Deleted)
+			require.Equal(t, isDeleted, getFabric(s.getNode("A")).Engine().Catalog().FindRecord(s.key).Configuration.Deleted)
 		})
 	}
 }

@@ -124,7 +124,7 @@ func TestBusyNodeSearchesLessWithoutTheHomeShard(t *testing.T) {
 	require.Less(t, s.countLookups(100*time.Millisecond, 30), idleCount/2)
 }
 
-// visitRecorder is a replication.SweepHandler whose visits each leave work behind.
+// visitRecorder is a catalog.SweepHandler whose visits each leave work behind.
 type visitRecorder struct {
 	clock     *host.Clock
 	visitedAt []time.Duration
@@ -152,7 +152,7 @@ func TestSweepOfABusyNodePausesBetweenSlices(t *testing.T) {
 	node.KeepBusy(delay)
 	s.runFor(time.Second)
 	recorder := &visitRecorder{clock: node.Environment().Clock}
-	node.Do(func() { getFabric(node).Engine().NewSweep(pacedDocumentCount, recorder).RequestPass(0) })
+	node.Do(func() { getFabric(node).Engine().Catalog().NewSweep(pacedDocumentCount, recorder).RequestPass(0) })
 	s.runUntil(func() bool { return recorder.hasEnded })
 	require.Greater(t, slices.Max(recorder.visitedAt)-recorder.visitedAt[0], delay/2)
 }

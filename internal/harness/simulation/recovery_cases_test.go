@@ -278,7 +278,7 @@ func TestPausedCreatorCannotRegisterItsAbortedGroup(t *testing.T) {
 	s.runUntilStep(stepOutcome, "C", "A")
 	s.getNode("A").Pause()
 	s.runFor(30 * time.Second)
-	require.Empty(t, getFabric(s.getNode("B")).Engine().ListDormant(1))
+	require.Empty(t, getFabric(s.getNode("B")).Engine().Catalog().ListDormant(1))
 	s.getNode("A").Resume()
 	s.runUntilStep(stepRegister, "A", anySite)
 	s.runFor(5 * time.Second)

@@ -120,7 +120,7 @@ func TestReplicaThatWasReplacedWhileDormantIsRemoved(t *testing.T) {
 	s.runUntil(isAcknowledged)
 	s.moveTo("A", "ABD")
 	s.runFor(time.Second)
-	require.Empty(t, getFabric(s.getNode("C")).Engine().ListDormant(1))
+	require.Empty(t, getFabric(s.getNode("C")).Engine().Catalog().ListDormant(1))
 	require.Nil(t, s.getState("C"))
 	s.healAndVerify()
 }

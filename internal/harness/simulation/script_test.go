@@ -113,11 +113,11 @@ func (s *script) getNodes(sites string) []*world.Node {
 func (s *script) getNode(site string) *world.Node { return s.getNodes(site)[0] }
 
 func (s *script) getState(site string) *wire.ReplicaState {
-	return getFabric(s.getNode(site)).Engine().FindState(s.key)
+	return getFabric(s.getNode(site)).Engine().Catalog().FindState(s.key)
 }
 
 func (s *script) isRecovering(site string) bool {
-	return getFabric(s.getNode(site)).Engine().IsRecovering(s.getState(site))
+	return getFabric(s.getNode(site)).Engine().Catalog().IsRecovering(s.getState(site))
 }
 
 func (s *script) getReplica(site string) *replication.Replica {

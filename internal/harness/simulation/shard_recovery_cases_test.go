@@ -35,7 +35,7 @@ func (s *script) listShardVoters() (nodes []*world.Node) {
 
 func isShardRecovering(node *world.Node) bool {
 	engine := getFabric(node).Engine()
-	return engine.IsRecovering(engine.FindState(scriptShardKey))
+	return engine.Catalog().IsRecovering(engine.Catalog().FindState(scriptShardKey))
 }
 
 func (s *script) startShardMove(owner *world.Node, voters ...*world.Node) {

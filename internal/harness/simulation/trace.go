@@ -33,11 +33,11 @@ func (c *cluster) traceNodes() {
 		if node.Disk.HasDamage() {
 			continue
 		}
-		engine.ScanStates("", func(key string, state *wire.ReplicaState) bool {
+		engine.Catalog().ScanStates("", func(key string, state *wire.ReplicaState) bool {
 			replica := engine.Find(key)
 			last, pending := engine.InspectLog(key, state)
 			c.tracef("FINAL %s %s %v last=%v pending=%d recovering=%t loaded=%t owner=%t", node, key, summary{state},
-				last, len(pending), engine.IsRecovering(state), replica != nil, replica != nil && replica.IsOwner())
+				last, len(pending), engine.Catalog().IsRecovering(state), replica != nil, replica != nil && replica.IsOwner())
 			return true
 		})
 	}

@@ -162,7 +162,7 @@ func (c *cluster) moveDocument(siteIndex int) {
 // listHolders returns the running nodes that store a replica of the document.
 func (c *cluster) listHolders() []*world.Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool {
-		return !node.IsRunning() || getFabric(node).Engine().FindState(location.DocumentKey(documentID)) == nil
+		return !node.IsRunning() || getFabric(node).Engine().Catalog().FindState(location.DocumentKey(documentID)) == nil
 	})
 }
 

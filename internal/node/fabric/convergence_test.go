@@ -13,7 +13,7 @@ import (
 
 func countDocumentReplicas(nodes ...*world.Node) (count int) {
 	for _, node := range nodes {
-		getFabric(node).Engine().ScanStates("", func(key string, _ *wire.ReplicaState) bool {
+		getFabric(node).Engine().Catalog().ScanStates("", func(key string, _ *wire.ReplicaState) bool {
 			if !location.IsShardKey(key) {
 				count++
 			}
@@ -35,7 +35,7 @@ func (c *cluster) restartNodes(nodes []*world.Node) {
 func (c *cluster) countAllocatedReplicas() (count uint64) {
 	nextIDs := map[string]uint64{}
 	for _, node := range c.Nodes() {
-		getFabric(node).Engine().ScanStates("", func(key string, state *wire.ReplicaState) bool {
+		getFabric(node).Engine().Catalog().ScanStates("", func(key string, state *wire.ReplicaState) bool {
 			if !location.IsShardKey(key) {
 				nextIDs[key] = max(nextIDs[key], state.Record.Configuration.NextReplicaId)
 			}

@@ -26,7 +26,7 @@ func (c *cluster) listRankedHolders(key string) (holders []*world.Node) {
 	var record *wire.Record
 	for _, node := range c.Nodes() {
 		if node.IsRunning() {
-			record = location.Newest(record, getFabric(node).Engine().FindState(key).GetRecord())
+			record = location.Newest(record, getFabric(node).Engine().Catalog().FindState(key).GetRecord())
 		}
 	}
 	for _, member := range location.RankMembers(record) {
@@ -36,7 +36,7 @@ func (c *cluster) listRankedHolders(key string) (holders []*world.Node) {
 }
 
 func getDataRange(node *world.Node, key string) disk.KeyRange {
-	storageID := getFabric(node).Engine().FindState(key).StorageId
+	storageID := getFabric(node).Engine().Catalog().FindState(key).StorageId
 	return disk.KeyRange{Start: disk.TableReplicaData.NumericKey(storageID), End: disk.TableReplicaData.NumericKey(storageID + 1)}
 }
 
@@ -65,7 +65,7 @@ func (c *cluster) requireRepair(key string, damaged *world.Node, voterCount int)
 	require.True(c.t, c.RunUntil(20*time.Second, func() bool {
 		holders := c.listRankedHolders(key)
 		return countQuarantined(damaged) == 0 && len(holders) == voterCount && !slices.ContainsFunc(holders, func(node *world.Node) bool {
-			state := getFabric(node).Engine().FindState(key)
+			state := getFabric(node).Engine().Catalog().FindState(key)
 			return state == nil || location.IsMoving(state.Record.Configuration)
 		})
 	}), "the group was not repaired")

@@ -81,7 +81,7 @@ func TestClosedDocumentLeavesMemoryAndReopens(t *testing.T) {
 	c.RunFor(40 * time.Second)
 	for _, holder := range c.listHolders() {
 		require.Nil(t, getFabric(holder).Engine().Find(location.DocumentKey(documentID)))
-		require.False(t, getFabric(holder).Engine().FindState(location.DocumentKey(documentID)).HasTail)
+		require.False(t, getFabric(holder).Engine().Catalog().FindState(location.DocumentKey(documentID)).HasTail)
 	}
 	start := c.Now()
 	require.Equal(t, []string{"a"}, c.readEdits(0, 0))

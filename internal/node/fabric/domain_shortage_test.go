@@ -111,7 +111,7 @@ func TestDocumentWithFourVotersIsRevivedAfterLosingTwo(t *testing.T) {
 
 func TestHomeShardIsRefilledWhileTheFifthFailureDomainIsDown(t *testing.T) {
 	c, key := startWithFifthSiteDown(t), location.ShardKey(0)
-	holdsShard := func(node *world.Node) bool { return getFabric(node).Engine().FindState(key) != nil }
+	holdsShard := func(node *world.Node) bool { return getFabric(node).Engine().Catalog().FindState(key) != nil }
 	siteNodes := c.getSiteNodes(1)
 	restartOnEmptyDisk(siteNodes[slices.IndexFunc(siteNodes, holdsShard)])
 	c.RunFor(2 * time.Minute)

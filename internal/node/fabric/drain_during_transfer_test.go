@@ -28,7 +28,7 @@ func (c *cluster) awaitLearners() (learners []*world.Node) {
 }
 
 func (c *cluster) getHeldConfiguration() *wire.Configuration {
-	return getFabric(c.listHolders()[0]).Engine().FindRecord(location.DocumentKey(documentID)).Configuration
+	return getFabric(c.listHolders()[0]).Engine().Catalog().FindRecord(location.DocumentKey(documentID)).Configuration
 }
 
 func TestNodeThatStartsDrainingDuringATransferGetsNoReplica(t *testing.T) {

@@ -175,13 +175,13 @@ func TestReplicaThatMissedTheDeletionOfAnUnregisteredGroupLeavesTheCatalog(t *te
 	for _, node := range holders[:2] {
 		c.RunFor(time.Minute)
 		require.Nil(t, c.moveToNode(node))
-		require.Equal(t, registeredID, getFabric(node).Engine().FindRecord(key).Configuration.GroupId)
+		require.Equal(t, registeredID, getFabric(node).Engine().Catalog().FindRecord(key).Configuration.GroupId)
 	}
 	holders[2].Disk.RollBack(liveImage)
 	c.restartAllNodes()
 	c.RunFor(time.Minute)
 	for _, node := range c.listHolders() {
-		require.Equal(t, registeredID, getFabric(node).Engine().FindRecord(key).Configuration.GroupId, node.Self.Name)
+		require.Equal(t, registeredID, getFabric(node).Engine().Catalog().FindRecord(key).Configuration.GroupId, node.Self.Name)
 	}
 	c.requireEditsAtAllNodes("new")
 }
@@ -197,7 +197,7 @@ func TestRouterDelaysRetriesAtATombstoneOfAnEqualGeneration(t *testing.T) {
 	require.NotContains(t, listNames(c.listShardHolders(location.HomeShardKey(key))), owner.Self.Name)
 	router := c.getSiteNodes(distantSite)[1-owner.Index%nodesPerSite]
 	// The owner's node restarts with the tombstone of another group and no replica, as on its original disk.
-	tombstone := proto.CloneOf(getFabric(owner).Engine().FindRecord(key))
+	tombstone := proto.CloneOf(getFabric(owner).Engine().Catalog().FindRecord(key))
 	tombstone.Configuration.Deleted = true
 	tombstone.Configuration.GroupId++
 	owner.Do(func() {
@@ -231,7 +231,7 @@ func TestStaleRouteToATombstoneOfAnEqualGenerationFindsTheRegisteredDocument(t *
 	c.appendEdits(areas[0], 1, "new")
 	c.RunFor(time.Minute)
 	formerOwner := c.listRankedReplicas()[0]
-	tombstone := proto.CloneOf(getFabric(formerOwner).Engine().FindRecord(key))
+	tombstone := proto.CloneOf(getFabric(formerOwner).Engine().Catalog().FindRecord(key))
 	tombstone.Configuration.Deleted = true
 	tombstone.Configuration.GroupId++
 	c.requireEditsAtAllNodes("new")
@@ -255,14 +255,14 @@ func TestForwardToATombstoneOfAnEqualGenerationFindsTheRegisteredDocument(t *tes
 	c.appendEdits(areas[0], 1, "new")
 	c.RunFor(time.Minute)
 	firstOwner := c.listRankedReplicas()[0]
-	tombstone := proto.CloneOf(getFabric(firstOwner).Engine().FindRecord(key))
+	tombstone := proto.CloneOf(getFabric(firstOwner).Engine().Catalog().FindRecord(key))
 	tombstone.Configuration.Deleted = true
 	tombstone.Configuration.GroupId++
 	c.requireEditsAtAllNodes("new")
 	c.moveDocument(areas[0] + 1)
 	c.RunFor(time.Minute)
 	secondOwner := c.listRankedReplicas()[0]
-	pointers := []*wire.Record{getFabric(secondOwner).Engine().FindRecord(key), tombstone}
+	pointers := []*wire.Record{getFabric(secondOwner).Engine().Catalog().FindRecord(key), tombstone}
 	c.moveDocument(areas[1])
 	c.RunFor(time.Minute)
 	// Stale routes lead to firstOwner, which forwards along a record that is newer than the tombstone of secondOwner.

@@ -129,7 +129,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.links = link.NewManager(env, handler)
 	f.overlay = overlay.New(env, f.links, config.Overlay, handler)
 	f.membership = membership.New(env, f.links, f.overlay, handler.handleMembershipChange)
-	f.engine = replication.NewEngine(env, f.links, handler)
+	f.engine = replication.NewEngine(env, f.links, handler, handler)
 	f.recovery = recovery.New(env, f.links, f.membership, f.engine, handler)
 	f.migrator = migration.New(env, f.links, f.engine, migration.Config{BytesPerSecond: config.TransferBytesPerSecond}, handler)
 	f.router = routing.NewRouter(env, f.links, f.overlay, f.engine, handler)
@@ -190,7 +190,7 @@ func (f *Fabric) isFull() bool { return f.isDiskLow || f.hasMaxReplicas() }
 
 // hasMaxReplicas includes the dormant replicas, because a node cannot refuse to start one whose group is chosen.
 func (f *Fabric) hasMaxReplicas() bool {
-	return f.engine.Statistics().StoredReplicas+f.engine.CountDormant() >= f.config.MaxReplicas
+	return f.engine.Statistics().StoredReplicas+f.engine.Catalog().GetCounts().DormantKeys >= f.config.MaxReplicas
 }
 
 // Spiller returns the rule by which the node leaves new work to other sites.

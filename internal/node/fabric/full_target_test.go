@@ -55,7 +55,7 @@ func TestConcurrentRepairsUseOnlyTheSpareDiskSpace(t *testing.T) {
 	countReplicas := func(nodes ...*world.Node) (count int) {
 		for _, node := range nodes {
 			for index := range documentCount {
-				if getFabric(node).Engine().FindState(location.DocumentKey(fmt.Sprint(index))) != nil {
+				if getFabric(node).Engine().Catalog().FindState(location.DocumentKey(fmt.Sprint(index))) != nil {
 					count++
 				}
 			}
@@ -135,9 +135,9 @@ func TestAbandonedCreationsOfOneIDCountOnceTowardMaxReplicas(t *testing.T) {
 			require.NoError(t, engine.Prepare(group))
 		}
 		for groupID := range uint64(3) {
-			require.Equal(t, 1, engine.CountDormant())
-			engine.DeleteDormant(key, groupID)
+			require.Equal(t, 1, engine.Catalog().GetCounts().DormantKeys)
+			engine.Catalog().DeleteDormant(key, groupID)
 		}
-		require.Zero(t, engine.CountDormant())
+		require.Zero(t, engine.Catalog().GetCounts().DormantKeys)
 	})
 }

@@ -37,7 +37,7 @@ func TestLookupSearchesWhileAStaleHomeShardHasNoQuorum(t *testing.T) {
 	}
 	entrySite := 2*sitesPerArea - 1
 	for slices.ContainsFunc(c.getSiteNodes(entrySite), func(node *world.Node) bool {
-		return getFabric(node).Engine().FindState(location.HomeShardKey(key)) != nil || getFabric(node).Engine().FindState(key) != nil
+		return getFabric(node).Engine().Catalog().FindState(location.HomeShardKey(key)) != nil || getFabric(node).Engine().Catalog().FindState(key) != nil
 	}) {
 		entrySite--
 	}

@@ -109,7 +109,7 @@ func TestOneOfConcurrentRestoresOfLostDocumentWins(t *testing.T) {
 	require.Equal(t, accepted, c.readEdits(2, 0))
 	require.Len(t, c.listHolders(), 3)
 	for _, node := range c.Nodes()[:sitesPerArea*nodesPerSite] {
-		require.Empty(t, getFabric(node).Engine().ListDormant(1))
+		require.Empty(t, getFabric(node).Engine().Catalog().ListDormant(1))
 	}
 }
 

@@ -169,7 +169,7 @@ func TestRevivalSupersedesARevivalThatTheHomeShardMissed(t *testing.T) {
 		// A surviving forwarding pointer would tell the shard of this revival.
 		informed := c.listHolders()
 		for _, node := range c.Nodes() {
-			if node.IsRunning() && !slices.Contains(informed, node) && getFabric(node).Engine().FindRecord(key) != nil {
+			if node.IsRunning() && !slices.Contains(informed, node) && getFabric(node).Engine().Catalog().FindRecord(key) != nil {
 				informed = append(informed, node)
 			}
 		}

@@ -17,7 +17,7 @@ import (
 func (c *cluster) reviveAsFirstRelease(node *world.Node, key string) {
 	node.Do(func() {
 		engine := getFabric(node).Engine()
-		state := engine.FindState(key)
+		state := engine.Catalog().FindState(key)
 		last, _ := engine.InspectLog(key, state)
 		_, err := engine.Revive(key, &wire.Revive{
 			GroupId: state.Record.Configuration.GroupId, ReplicaId: state.ReplicaId, LastTerm: last.Term, LastIndex: last.Index,

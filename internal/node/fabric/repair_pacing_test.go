@@ -63,7 +63,7 @@ func startClusterWithFollower(t *testing.T) (*cluster, *world.Node) {
 }
 
 func countDocuments(node *world.Node) (documentCount int) {
-	getFabric(node).Engine().ScanStates("", func(key string, _ *wire.ReplicaState) bool {
+	getFabric(node).Engine().Catalog().ScanStates("", func(key string, _ *wire.ReplicaState) bool {
 		if !location.IsShardKey(key) {
 			documentCount++
 		}

@@ -208,10 +208,10 @@ func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) 
 	})
 }
 
-// RequestComparison implements replication.Handler.
+// RequestComparison implements replication.Registry.
 func (w wiring) RequestComparison(key string) { w.directory.RequestComparison(key) }
 
-// IsVoid implements replication.Handler.
+// IsVoid implements replication.Registry.
 func (w wiring) IsVoid(key string) bool { return w.directory.IsVoid(key) }
 
 // ReadHomeShardBatch implements recovery.Handler.

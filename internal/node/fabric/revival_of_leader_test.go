@@ -28,7 +28,7 @@ func TestRevivalAcceptsALogThatHasGrownOnlyIfNoNewEntryHasCommitted(t *testing.T
 				}
 			}
 			engine := getFabric(leader).Engine()
-			state := engine.FindState(shardKey)
+			state := engine.Catalog().FindState(shardKey)
 			inspected, _ := engine.InspectLog(shardKey, state)
 			leader.Do(func() {
 				abort := &wire.KeyedRecord{Key: location.DocumentKey("unused"), Record: &wire.Record{Configuration: &wire.Configuration{GroupId: 1}}}

@@ -48,7 +48,7 @@ func TestHomeShardIsNotRevivedFromAReplicaThatRepairHasReplaced(t *testing.T) {
 	c, shardKey := startClusterForShardLoss(t), location.HomeShardKey(location.DocumentKey(documentID))
 	originals := c.listShardHolders(shardKey)
 	var staleRecord *wire.Record
-	originals[0].Do(func() { staleRecord = getFabric(originals[0]).Engine().FindState(shardKey).Record })
+	originals[0].Do(func() { staleRecord = getFabric(originals[0]).Engine().Catalog().FindState(shardKey).Record })
 	originals[0].Crash()
 	c.RunFor(time.Minute)
 	holders := c.listShardHolders(shardKey)
@@ -183,7 +183,7 @@ func TestRevivalWaitsForItsRepairWhileOtherRevivalsFinish(t *testing.T) {
 	var diagnosis *wire.Diagnosis
 	c.startInspection(key, true, func(result *wire.Diagnosis) { diagnosis = result })
 	require.True(t, c.RunUntil(time.Minute, func() bool {
-		configuration := getFabric(holders[0]).Engine().FindRecord(key).Configuration
+		configuration := getFabric(holders[0]).Engine().Catalog().FindRecord(key).Configuration
 		return configuration.Generation > 0 && location.IsMoving(configuration)
 	}))
 	holders[0].Pause()

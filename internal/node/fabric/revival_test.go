@@ -72,7 +72,7 @@ func TestSplitIsRevivedOnlyAfterItsQuorumIsDeclaredLost(t *testing.T) {
 
 func (c *cluster) listShardHolders(key string) (holders []*world.Node) {
 	for _, node := range c.Nodes() {
-		if node.IsRunning() && getFabric(node).Engine().FindState(key) != nil {
+		if node.IsRunning() && getFabric(node).Engine().Catalog().FindState(key) != nil {
 			holders = append(holders, node)
 		}
 	}
@@ -115,7 +115,7 @@ func TestHomeShardIsRevivedAfterMostOfItsDisksAreWiped(t *testing.T) {
 	c.appendEdits(0, 1, "a")
 	holderCount := 0
 	for _, node := range c.Nodes() {
-		if state := getFabric(node).Engine().FindState(key); state != nil {
+		if state := getFabric(node).Engine().Catalog().FindState(key); state != nil {
 			require.Greater(t, state.Term, uint64(1000), "the other survivor gives up its old replica")
 			holderCount++
 		}
@@ -182,7 +182,7 @@ func TestRevivedSplitAcknowledgesRetryOnlyWithSecondCopy(t *testing.T) {
 	c.inspectGroup(location.HomeShardKey(key), true)
 	c.startInspection(key, true, func(*wire.Diagnosis) {})
 	require.True(t, c.RunUntil(time.Minute, func() bool {
-		return location.IsJoint(getFabric(survivor).Engine().FindRecord(key).Configuration)
+		return location.IsJoint(getFabric(survivor).Engine().Catalog().FindRecord(key).Configuration)
 	}))
 	var response *wire.Response
 	retry := &wire.Request{Operation: &wire.Request_Append{Append: newAppend(1, "a")}}

@@ -42,7 +42,7 @@ func TestStatusCountsADocumentThatWaitsForItsHomeShard(t *testing.T) {
 	c.appendEdits(0, 1, "first")
 	voters, shardKey := c.listRankedReplicas(), location.HomeShardKey(location.DocumentKey(documentID))
 	absent := c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *world.Node) bool {
-		return !slices.Contains(voters, node) && node != c.getOperatorNode() && getFabric(node).Engine().FindState(shardKey) != nil
+		return !slices.Contains(voters, node) && node != c.getOperatorNode() && getFabric(node).Engine().Catalog().FindState(shardKey) != nil
 	})]
 	for _, node := range c.Nodes() {
 		node.CutPower()

@@ -81,7 +81,7 @@ func TestReturningMajorityOfARevivedHomeShardFormsNoSecondShard(t *testing.T) {
 	s.startVotersInPartition()()
 	s.RunFor(2 * time.Second)
 	for _, node := range s.Nodes() {
-		if state := getFabric(node).Engine().FindState(s.key); state != nil {
+		if state := getFabric(node).Engine().Catalog().FindState(s.key); state != nil {
 			require.Len(t, state.Record.Configuration.Lineage, 1, "the replica at node %q", node.Self.Name)
 		}
 	}

@@ -130,7 +130,7 @@ func TestRestoreThatNamesNoGroupReplacesOneWhoseNodesAreRemoved(t *testing.T) {
 	holders := c.listHolders()
 	for _, node := range holders {
 		node.Do(func() {
-			state := getFabric(node).Engine().FindState(key).CloneVT()
+			state := getFabric(node).Engine().Catalog().FindState(key).CloneVT()
 			state.Record.Configuration.ReplacedGroupIds = nil
 			node.Environment().Disk.Set(disk.TableReplicaState.Key(key), disk.Encode(state))
 		})

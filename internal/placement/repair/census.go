@@ -3,7 +3,7 @@ package repair
 import (
 	"slices"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
@@ -44,7 +44,7 @@ func (r *Repairer) IsCensusOutdated(census Census) bool {
 // censusSweep counts in slices, so that a large node keeps serving meanwhile.
 type censusSweep struct {
 	repairer        *Repairer
-	sweep           *replication.Sweep
+	sweep           *catalog.Sweep
 	census          Census
 	waiting, served []func(Census)
 }
@@ -55,13 +55,13 @@ func (r *Repairer) TakeCensus(done func(Census)) {
 	r.census.sweep.RequestPass(0)
 }
 
-// StartPass implements replication.SweepHandler.
+// StartPass implements catalog.SweepHandler.
 func (c *censusSweep) StartPass() {
 	c.census, c.served, c.waiting = Census{CoVoters: map[string]CoVoter{}}, c.waiting, nil
 	c.census.cutLinksVersion = c.repairer.Recovery.GetCutLinksVersion()
 }
 
-// EndPass implements replication.SweepHandler.
+// EndPass implements catalog.SweepHandler.
 func (c *censusSweep) EndPass() {
 	for _, done := range c.served {
 		done(c.census)
@@ -102,7 +102,7 @@ func (r *Repairer) hasImpairedMember(key string, configuration *wire.Configurati
 	return slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool { return r.assessMember(key, member) < memberHealthy })
 }
 
-// VisitReplica implements replication.SweepHandler.
+// VisitReplica implements catalog.SweepHandler.
 func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	defer done()
 	r := c.repairer
@@ -110,7 +110,7 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	voters := location.RankMembers(state.Record)
 	isServing := func(member *wire.Member, minimum memberHealth) bool {
 		if member.ReplicaId == state.ReplicaId {
-			return !r.Engine.IsRecovering(state)
+			return !r.Engine.Catalog().IsRecovering(state)
 		}
 		return r.assessMember(key, member) >= minimum && !r.Links.GetPeer(member.Node).IsRecovering()
 	}
@@ -137,7 +137,7 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	}
 	r.addToInventory(&c.census.Inventory, key, state)
 	// A recovering replica has not compared itself with any other yet.
-	isDegraded := worst < memberHealthy || r.Engine.IsRecovering(state) ||
+	isDegraded := worst < memberHealthy || r.Engine.Catalog().IsRecovering(state) ||
 		location.CountVoters(configuration) < r.countRequiredVoters(key, configuration)
 	if isDegraded && isFirst(memberHealthy) {
 		c.census.UnderReplicatedSplits++

@@ -1,9 +1,10 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -25,19 +26,26 @@ const (
 // closedSweep finds the groups that need an owner although no request asks for one.
 type closedSweep struct {
 	repairer   *Repairer
-	sweep      *replication.Sweep
+	sweep      *catalog.Sweep
 	isRetryDue bool
 }
 
-func hasOwnDuties(state *wire.ReplicaState) bool {
-	return state.Record.OwnerId == state.ReplicaId && replication.HasOwnerDuties(state) ||
-		location.IsMoving(state.Record.Configuration) || state.Record.Configuration.Deleted
+// StartPass implements catalog.SweepHandler.
+func (c *closedSweep) StartPass() {
+	c.isRetryDue = false
+	if !c.repairer.isDraining() {
+		c.sweep.Select(catalog.Selection{IncludesPlacement: c.mayNeedRepair, IncludesPending: true})
+	}
 }
 
-// StartPass implements replication.SweepHandler.
-func (c *closedSweep) StartPass() { c.isRetryDue = false }
+func (c *closedSweep) mayNeedRepair(placement *catalog.Placement) bool {
+	r := c.repairer
+	return placement.VoterCount != r.target.count || slices.ContainsFunc(placement.Nodes, func(node *wire.Node) bool {
+		return r.Membership.IsLost(node) || !r.Links.GetPeer(node).IsAvailable()
+	})
+}
 
-// EndPass implements replication.SweepHandler.
+// EndPass implements catalog.SweepHandler.
 func (c *closedSweep) EndPass() {
 	c.sweep.DelayNextPass()
 	if c.isRetryDue {
@@ -45,7 +53,7 @@ func (c *closedSweep) EndPass() {
 	}
 }
 
-// VisitReplica implements replication.SweepHandler.
+// VisitReplica implements catalog.SweepHandler.
 func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	r := c.repairer
 	downDuration, rank := c.inspectMembers(key, state)
@@ -53,7 +61,7 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 		// The replicas start in order of rank, as for a voter that has just been declared lost.
 		downDuration = max(downDuration, timeouts.ClosedRepair+r.Env.Clock.Now()-r.target.changedAt)
 	}
-	c.isRetryDue = c.isRetryDue || downDuration > 0 || hasOwnDuties(state) || r.isDraining() ||
+	c.isRetryDue = c.isRetryDue || downDuration > 0 || catalog.HasPendingWork(state) || r.isDraining() ||
 		r.differsFromTarget(key, state.Record.Configuration)
 	switch {
 	case !location.HasQuorum(state.Record.Configuration, r.isReachable):
@@ -62,11 +70,11 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 		r.Env.Admission.Defer(admission.Repair, departureCost, func() {
 			c.requestReplacement(key, state)
 			deadline := r.Env.Clock.Now() + replacementTimeout
-			c.waitUntil(func() bool { return r.Engine.FindState(key) == nil || r.Env.Clock.Now() >= deadline }, done)
+			c.waitUntil(func() bool { return r.Engine.Catalog().FindState(key) == nil || r.Env.Clock.Now() >= deadline }, done)
 		})
-	case rank > 0 && !hasOwnDuties(state) && r.Links.GetPeer(location.Owner(state.Record)).IsBusy():
+	case rank > 0 && !catalog.HasPendingWork(state) && r.Links.GetPeer(location.Owner(state.Record)).IsBusy():
 		done()
-	case hasOwnDuties(state) || downDuration >= timeouts.ClosedRepair+time.Duration(rank)*rankDelay:
+	case catalog.HasPendingWork(state) || downDuration >= timeouts.ClosedRepair+time.Duration(rank)*rankDelay:
 		r.Env.Admission.Defer(admission.Repair, electionCost, func() {
 			c.electOwner(key, func() { c.awaitRepair(key, state.Record.Configuration.Index, done) })
 		})
@@ -75,8 +83,10 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	}
 }
 
-func (r *Repairer) isReachable(member *wire.Member) bool {
-	return !r.Links.GetPeer(member.Node).IsSuspected() && !r.Membership.IsLost(member.Node)
+func (r *Repairer) isReachable(member *wire.Member) bool { return !r.isUnreachable(member.Node) }
+
+func (r *Repairer) isUnreachable(node *wire.Node) bool {
+	return r.Links.GetPeer(node).IsSuspected() || r.Membership.IsLost(node)
 }
 
 // inspectMembers returns the longest absence of a voter, and this replica's rank among the others.
@@ -120,7 +130,7 @@ func (c *closedSweep) awaitRepair(key string, configurationIndex uint64, done fu
 	c.waitUntil(func() bool {
 		replica := r.Engine.Find(key)
 		isWaitingForOwner := replica != nil && !replica.IsOwner() && replica.Configuration().Index == configurationIndex
-		return len(r.queue) < maxRepairCount && (!isWaitingForOwner || r.Env.Clock.Now() >= deadline)
+		return r.queue.countWaiting(jobRepair) < maxRepairCount && (!isWaitingForOwner || r.Env.Clock.Now() >= deadline)
 	}, done)
 }
 

@@ -71,7 +71,7 @@ func (c *copyReviewer) reviewCopy(key string, done func()) {
 	r.Directory.ReadHomeShard(key, func(registered *wire.Record, failure *wire.Error) {
 		defer done()
 		// The home shard may lag behind the record that has removed the replica.
-		configuration, removal := registered.GetConfiguration(), r.Engine.FindRecord(key).GetConfiguration()
+		configuration, removal := registered.GetConfiguration(), r.Engine.Catalog().FindRecord(key).GetConfiguration()
 		switch {
 		case failure != nil:
 			c.hasFailed = true

@@ -57,7 +57,7 @@ func (r *Repairer) addToInventory(inventory *Inventory, key string, state *wire.
 		return
 	}
 	// The stored state of a loaded replica is that of its last checkpoint.
-	state = cmp.Or(r.Engine.FindState(key), state)
+	state = cmp.Or(r.Engine.Catalog().FindState(key), state)
 	inventory.Shards = append(inventory.Shards, &wire.ShardReplica{
 		ShardIndex: uint32(location.HomeShardIndex(key)), Node: r.Env.Self.Name, Epoch: state.Record.Epoch, Commit: state.Commit,
 	})

@@ -1,9 +1,10 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/timeouts"
@@ -21,7 +22,7 @@ const (
 // split without a quorum, and only the home shard can tell the two apart.
 type obsoleteSweep struct {
 	repairer *Repairer
-	sweep    *replication.Sweep
+	sweep    *catalog.Sweep
 	// failedShards holds the home shards that have not answered in the running pass.
 	failedShards    map[string]bool
 	failedPassCount int
@@ -32,15 +33,20 @@ type obsoleteSweep struct {
 func (o *obsoleteSweep) handleHealthChange(peer *link.Peer) {
 	if peer.IsAvailable() && len(o.failedShards) > 0 {
 		o.sweep.RequestPass(obsoleteCheckDelay)
-	} else if !peer.IsAvailable() && o.repairer.Engine.SharedCount(peer) > 0 {
+	} else if !peer.IsAvailable() && o.repairer.Engine.Catalog().CountShared(peer) > 0 {
 		o.sweep.RequestPass(timeouts.OpenRepair)
 	}
 }
 
-// StartPass implements replication.SweepHandler.
-func (o *obsoleteSweep) StartPass() { o.failedShards = map[string]bool{} }
+// StartPass implements catalog.SweepHandler.
+func (o *obsoleteSweep) StartPass() {
+	o.failedShards = map[string]bool{}
+	o.sweep.Select(catalog.Selection{IncludesPlacement: func(placement *catalog.Placement) bool {
+		return slices.ContainsFunc(placement.Nodes, o.repairer.isUnreachable)
+	}})
+}
 
-// EndPass implements replication.SweepHandler.
+// EndPass implements catalog.SweepHandler.
 func (o *obsoleteSweep) EndPass() {
 	o.sweep.DelayNextPass()
 	if len(o.failedShards) == 0 {
@@ -51,7 +57,7 @@ func (o *obsoleteSweep) EndPass() {
 	o.sweep.RequestPass(o.repairer.Env.DrawBackoff(obsoleteCheckDelay, maxObsoleteCheckDelay, o.failedPassCount, 2))
 }
 
-// VisitReplica implements replication.SweepHandler.
+// VisitReplica implements catalog.SweepHandler.
 func (o *obsoleteSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	r := o.repairer
 	if location.HasQuorum(state.Record.Configuration, r.isReachable) {

@@ -3,11 +3,11 @@ package repair
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -26,12 +26,9 @@ const (
 // move out. Without a misplaced replica it sends nothing.
 type rebalancer struct {
 	repairer *Repairer
-	sweep    *replication.Sweep
+	sweep    *catalog.Sweep
 	// changedAt is when the health of another node of the site last changed.
 	changedAt map[*link.Peer]time.Duration
-	// queue holds the relocations that wait for a slot. The sweep's concurrency bounds it.
-	queue       []func()
-	activeCount int
 }
 
 // findDestination returns the node that should hold this node's replica of key and can take it, or nil.
@@ -66,13 +63,13 @@ func (r *Repairer) HandleRecord(key string) {
 	}
 }
 
-// StartPass implements replication.SweepHandler.
+// StartPass implements catalog.SweepHandler.
 func (b *rebalancer) StartPass() {}
 
-// EndPass implements replication.SweepHandler.
+// EndPass implements catalog.SweepHandler.
 func (b *rebalancer) EndPass() { b.sweep.DelayNextPass() }
 
-// VisitReplica implements replication.SweepHandler.
+// VisitReplica implements catalog.SweepHandler.
 func (b *rebalancer) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	r, destination := b.repairer, b.findDestination(key)
 	if destination == nil {
@@ -87,27 +84,17 @@ func (b *rebalancer) VisitReplica(key string, state *wire.ReplicaState, done fun
 		return
 	}
 	request := &wire.Relocate{ReplicaId: state.ReplicaId, Destination: destination.Node()}
-	b.queue = append(b.queue, func() { b.requestRelocation(key, request, done) })
-	b.startQueued()
-}
-
-func (b *rebalancer) startQueued() {
-	for len(b.queue) > 0 && b.activeCount < maxRelocationCount {
-		start := b.queue[0]
-		b.queue = b.queue[1:]
-		b.activeCount++
-		b.repairer.Env.Admission.Defer(admission.Background, departureCost, start)
-	}
+	r.queue.pushJob(jobRelocation, func() { b.requestRelocation(key, request, done) })
 }
 
 func (b *rebalancer) requestRelocation(key string, request *wire.Relocate, done func()) {
 	r := b.repairer
+	releaseSlot := r.queue.takeSlot(jobRelocation)
 	r.Router.Submit(key, &wire.Request{Operation: &wire.Request_Relocate{Relocate: request}}, func(response *wire.Response, _ *link.Peer) {
 		if response.Error != nil {
 			b.requestPass()
 		}
-		b.activeCount--
-		b.startQueued()
+		releaseSlot()
 		done()
 	})
 }
@@ -120,7 +107,7 @@ func (r *Repairer) RelocateReplica(replica *replication.Replica, request *wire.R
 		reply(&wire.Response{})
 	case source.Node.FailureDomain != request.Destination.GetFailureDomain():
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "destination is not in failure domain %q", source.Node.FailureDomain))
-	case len(r.queue) > 0 || r.needsRepair(replica):
+	case r.queue.countWaiting(jobRepair) > 0 || r.needsRepair(replica):
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_MOVE_REFUSED, "node %q has repairs to finish first", r.Env.Self.Name))
 	default:
 		var voters []*wire.Node

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/recovery"
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -67,12 +68,9 @@ type Dependencies struct {
 type Repairer struct {
 	Dependencies
 	reviewTimer *host.Timer
-	// queue holds the owned groups that wait for one of the maxRepairCount slots.
-	queue       []*replication.Replica
-	isQueued    map[*replication.Replica]bool
-	activeCount int
-	// isStarting is set while the first of queue waits for the admission controller.
-	isStarting bool
+	queue       queue
+	// isQueued has the owned groups whose repair waits in queue.
+	isQueued map[*replication.Replica]bool
 	// isReviewing is set while reviewOwned has batches left.
 	isReviewing bool
 	// completedCount is the number of repairs that have succeeded.
@@ -89,20 +87,20 @@ type Repairer struct {
 
 // New returns a repairer, which soon reviews every stored replica.
 func New(dependencies Dependencies) *Repairer {
-	r := &Repairer{Dependencies: dependencies, isQueued: map[*replication.Replica]bool{}}
+	r := &Repairer{Dependencies: dependencies, queue: queue{scheduler: dependencies.Env.Admission}, isQueued: map[*replication.Replica]bool{}}
 	r.reviewTimer = r.Env.Clock.NewTimer(r.reviewOwned)
 	r.closed = closedSweep{repairer: r}
-	r.closed.sweep = r.Engine.NewSweep(maxRepairCount, &r.closed)
+	r.closed.sweep = r.Engine.Catalog().NewSweep(maxRepairCount, &r.closed)
 	r.census = censusSweep{repairer: r}
-	r.census.sweep = r.Engine.NewSweep(1, &r.census)
+	r.census.sweep = r.Engine.Catalog().NewSweep(1, &r.census)
 	r.shards = shardKeeper{repairer: r}
 	r.shards.timer = r.Env.Clock.NewTimer(r.shards.reviewShards)
 	r.obsolete = obsoleteSweep{repairer: r}
-	r.obsolete.sweep = r.Engine.NewSweep(maxRepairCount, &r.obsolete)
+	r.obsolete.sweep = r.Engine.Catalog().NewSweep(maxRepairCount, &r.obsolete)
 	r.rebalancer = rebalancer{repairer: r, changedAt: map[*link.Peer]time.Duration{}}
-	r.rebalancer.sweep = r.Engine.NewSweep(maxRelocationCount, &r.rebalancer)
+	r.rebalancer.sweep = r.Engine.Catalog().NewSweep(maxRelocationCount, &r.rebalancer)
 	r.returns = returnSweep{repairer: r}
-	r.returns.sweep = r.Engine.NewSweep(maxReturnCount, &r.returns)
+	r.returns.sweep = r.Engine.Catalog().NewSweep(maxReturnCount, &r.returns)
 	r.returns.sites = siteMonitor{repairer: r, sweep: r.returns.sweep, timer: r.Env.Clock.NewTimer(r.returns.sites.pollSites)}
 	r.returns.sweep.RequestPass(timeouts.Recovery)
 	r.copies = copyReviewer{repairer: r, timer: r.Env.Clock.AfterFunc(firstCopyReviewDelay, r.copies.reviewBatch)}
@@ -121,7 +119,7 @@ func (r *Repairer) CompletedCount() uint64 { return r.completedCount }
 func (r *Repairer) HandleHealthChange(peer *link.Peer) {
 	r.rebalancer.handleHealthChange(peer)
 	r.obsolete.handleHealthChange(peer)
-	if !peer.IsAvailable() && r.Engine.SharedCount(peer) > 0 {
+	if !peer.IsAvailable() && r.Engine.Catalog().CountShared(peer) > 0 {
 		r.closed.sweep.RequestPass(max(0, timeouts.ClosedRepair-peer.DownDuration()))
 	}
 }
@@ -148,7 +146,7 @@ func (r *Repairer) HandleTopologyChange() {
 // HandleUnload makes sure that a group whose owner left work undone gets an owner again, and that a displaced one returns.
 func (r *Repairer) HandleUnload(key string, state *wire.ReplicaState) {
 	r.returns.handleUnload(key, state)
-	if hasOwnDuties(state) {
+	if catalog.HasPendingWork(state) {
 		r.closed.sweep.RequestPass(sweepRetryDelay)
 	}
 }
@@ -184,39 +182,24 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 	case !r.Migrator.CanMove(replica) && !r.shouldPreemptMove(replica):
 		// A move that is refused or obsolete ends without a change of the group.
 		r.reviewTimer.RunWithin(reviewInterval)
-	case len(r.queue) >= maxQueuedCount && !replica.IsOpen():
+	case r.queue.countWaiting(jobRepair) >= maxQueuedCount && !replica.IsOpen():
 		// A queued group stays in memory, and other nodes can wake closed ones faster than this one repairs them.
 		r.closed.sweep.RequestPass(sweepRetryDelay)
 	default:
 		r.isQueued[replica] = true
 		replica.Pin()
-		r.queue = append(r.queue, replica)
-		r.startQueued()
+		r.queue.pushJob(jobRepair, func() { r.startQueued(replica) })
 	}
 }
 
-// startQueued starts the next batch of repairs at the pace that the node's load allows.
-func (r *Repairer) startQueued() {
-	count := min(len(r.queue), startBatchSize)
-	if r.isStarting || count == 0 || r.activeCount+count > maxActiveCount {
-		return
+func (r *Repairer) startQueued(replica *replication.Replica) {
+	delete(r.isQueued, replica)
+	replica.Unpin()
+	if r.shouldPreemptMove(replica) {
+		r.preemptMove(replica)
+	} else {
+		r.startRepair(replica)
 	}
-	r.isStarting = true
-	r.Env.Admission.Defer(admission.Repair, time.Duration(count)*repairCost, func() {
-		for range count {
-			replica := r.queue[0]
-			r.queue[0], r.queue = nil, r.queue[1:]
-			delete(r.isQueued, replica)
-			replica.Unpin()
-			if r.shouldPreemptMove(replica) {
-				r.preemptMove(replica)
-			} else {
-				r.startRepair(replica)
-			}
-		}
-		r.isStarting = false
-		r.startQueued()
-	})
 }
 
 // shouldPreemptMove reports whether a slow move delays a possible replacement of a failed voter.
@@ -235,11 +218,10 @@ func (r *Repairer) removesHealthyVoter(replica *replication.Replica) bool {
 
 // preemptMove holds one of the maxActiveCount slots until the repair can start.
 func (r *Repairer) preemptMove(replica *replication.Replica) {
-	r.activeCount++
+	releaseSlot := r.queue.takeSlot(jobRepair)
 	r.Migrator.ReplaceMoveByRepair(replica, r.chooseVoters(replica), func() {
-		r.activeCount--
 		r.startRepair(replica)
-		r.startQueued()
+		releaseSlot()
 	})
 }
 
@@ -255,15 +237,7 @@ func (r *Repairer) startRepair(replica *replication.Replica) {
 }
 
 func (r *Repairer) moveTo(replica *replication.Replica, plan migration.Plan) {
-	r.activeCount++
-	holdsSlot := true
-	releaseSlot := func() {
-		if holdsSlot {
-			holdsSlot = false
-			r.activeCount--
-			r.startQueued()
-		}
-	}
+	releaseSlot := r.queue.takeSlot(jobRepair)
 	// A home shard that is out of reach must not delay the repairs of other shards' documents.
 	plan.OnRegistrationWait = releaseSlot
 	r.Migrator.Move(replica, plan, func(err error) {

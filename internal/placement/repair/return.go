@@ -3,11 +3,10 @@ package repair
 import (
 	"slices"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/migration"
-	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // maxReturnCount bounds the returns that a node starts before earlier ones have ended.
@@ -18,14 +17,14 @@ const maxReturnCount = 64
 // An open document follows its editors instead.
 type returnSweep struct {
 	repairer *Repairer
-	sweep    *replication.Sweep
+	sweep    *catalog.Sweep
 	sites    siteMonitor
 }
 
-// StartPass implements replication.SweepHandler.
+// StartPass implements catalog.SweepHandler.
 func (s *returnSweep) StartPass() { s.sites.startPass() }
 
-// EndPass implements replication.SweepHandler.
+// EndPass implements catalog.SweepHandler.
 func (s *returnSweep) EndPass() {
 	s.sites.endPass()
 	s.sweep.DelayNextPass()
@@ -37,15 +36,21 @@ func (s *returnSweep) handleUnload(key string, state *wire.ReplicaState) {
 	}
 }
 
-// VisitReplica implements replication.SweepHandler.
+// VisitReplica implements catalog.SweepHandler.
 func (s *returnSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	r := s.repairer
 	if replica := r.Engine.Find(key); replica != nil && replica.IsOpen() || s.prepareReturn(key, state) == nil {
 		done()
 		return
 	}
-	r.Env.Admission.Defer(admission.Move, departureCost, func() {
-		r.closed.electOwner(key, func() { s.startReturn(key, done) })
+	r.queue.pushJob(jobReturn, func() {
+		releaseSlot := r.queue.takeSlot(jobReturn)
+		r.closed.electOwner(key, func() {
+			s.startReturn(key, func() {
+				releaseSlot()
+				done()
+			})
+		})
 	})
 }
 
@@ -58,9 +63,9 @@ func (s *returnSweep) startReturn(key string, done func()) {
 		done()
 	}
 	replica := r.Engine.Find(key)
-	if replica == nil || !r.Migrator.CanMove(replica) || len(r.queue) > 0 || r.needsRepair(replica) {
+	if replica == nil || !r.Migrator.CanMove(replica) || r.queue.countWaiting(jobRepair) > 0 || r.needsRepair(replica) {
 		finish(migration.ErrBusy)
-	} else if voters := s.prepareReturn(key, r.Engine.FindState(key)); voters == nil {
+	} else if voters := s.prepareReturn(key, r.Engine.Catalog().FindState(key)); voters == nil {
 		done()
 	} else {
 		r.Migrator.Move(replica, migration.Plan{Voters: voters, Configure: r.recordDisplacement(replica)}, finish)

@@ -35,7 +35,7 @@ func (k *shardKeeper) reviewShards() {
 	engine := k.repairer.Engine
 	k.timer.RunWithin(shardReviewInterval)
 	var shardKeys []string
-	engine.ScanStates(location.ShardKey(0), func(key string, _ *wire.ReplicaState) bool {
+	engine.Catalog().ScanStates(location.ShardKey(0), func(key string, _ *wire.ReplicaState) bool {
 		shardKeys = append(shardKeys, key)
 		return true
 	})
@@ -82,7 +82,7 @@ func (k *shardKeeper) moveToSuccessors(replica *replication.Replica, successors 
 		return true
 	}
 	isHealthy := !slices.ContainsFunc(members, func(member *wire.Member) bool { return !r.Links.GetPeer(member.Node).IsAvailable() })
-	if isHealthy && len(expected) >= len(members) && r.Migrator.CanMove(replica) && r.activeCount < maxRepairCount {
+	if isHealthy && len(expected) >= len(members) && r.Migrator.CanMove(replica) && r.queue.countActive(jobRepair) < maxRepairCount {
 		r.moveTo(replica, migration.Plan{Voters: expected})
 	}
 	return false

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -18,7 +18,7 @@ const sitePollInterval = 3 * time.Second
 type siteMonitor struct {
 	repairer *Repairer
 	// sweep gets a pass when a site has become stable.
-	sweep *replication.Sweep
+	sweep *catalog.Sweep
 	timer *host.Timer
 	sites []*monitoredSite
 }

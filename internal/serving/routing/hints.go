@@ -14,7 +14,7 @@ const neighbourTimeout = 1500 * time.Millisecond
 // HandleLookup answers a lookup with what this node knows.
 func (r *Router) HandleLookup(message *wire.Message, reply func(*wire.Message)) {
 	key, shardKey := message.Key, location.HomeShardKey(message.Key)
-	result := &wire.LookupResult{ShardRecord: r.findRecord(shardKey), FromHomeShard: r.engine.FindState(shardKey) != nil}
+	result := &wire.LookupResult{ShardRecord: r.findRecord(shardKey), FromHomeShard: r.engine.Catalog().FindState(shardKey) != nil}
 	if !location.IsShardKey(key) {
 		result.Record = location.Newest(r.handler.FindRegistered(key), r.findRecord(key))
 	}

@@ -178,5 +178,5 @@ func (r *Router) findRecord(key string) *wire.Record {
 	if cached := r.cache.shards[key]; cached != nil && r.engine.Find(key) == nil {
 		return cached
 	}
-	return location.Newest(location.Newest(r.omitUnregistered(r.engine.FindRecord(key)), r.cache.findRoute(key)), r.cache.findHint(key))
+	return location.Newest(location.Newest(r.omitUnregistered(r.engine.Catalog().FindRecord(key)), r.cache.findRoute(key)), r.cache.findHint(key))
 }

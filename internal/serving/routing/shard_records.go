@@ -84,7 +84,7 @@ func (r *Router) listAdjacentShards(key string) (records []*wire.KeyedRecord) {
 	firstIndex := location.HomeShardIndex(key) / adjacentShardCount * adjacentShardCount
 	for offset := range adjacentShardCount {
 		shardKey := location.ShardKey(firstIndex + offset)
-		if state := r.engine.FindState(shardKey); state != nil {
+		if state := r.engine.Catalog().FindState(shardKey); state != nil {
 			records = append(records, &wire.KeyedRecord{Key: shardKey, Record: state.Record})
 		}
 	}

@@ -1,4 +1,4 @@
-package replication
+package catalog
 
 import (
 	"time"
@@ -29,40 +29,46 @@ type SweepHandler interface {
 	EndPass()
 }
 
-// Sweep visits every stored replica in passes, without loading it and with bounded concurrency.
+// Sweep visits the active replicas in passes, without loading them and with bounded concurrency.
 // Background duties are derived from replica metadata in this way, so they survive restarts.
 type Sweep struct {
-	engine      *Engine
+	catalog     *Catalog
 	handler     SweepHandler
 	concurrency int
 
 	startTimer, stepTimer *host.Timer
-	nextKey               string
-	activeCount           int
-	isRunning, isScanned  bool
-	isRepeatDue           bool
-	earliestStartAt       time.Duration
+	// selectedKeys holds the rest of a pass over a Selection. It is nil in a pass that scans the store from nextKey.
+	selectedKeys         []string
+	nextKey              string
+	activeCount          int
+	isRunning, isScanned bool
+	isRepeatDue          bool
+	earliestStartAt      time.Duration
 }
 
 // NewSweep returns an idle sweep that has about concurrency unfinished visits at most.
-func (e *Engine) NewSweep(concurrency int, handler SweepHandler) *Sweep {
-	sweep := &Sweep{engine: e, handler: handler, concurrency: concurrency}
-	sweep.startTimer = e.env.Clock.NewTimer(sweep.startPass)
-	sweep.stepTimer = e.env.Clock.NewTimer(sweep.visitSlice)
+func (c *Catalog) NewSweep(concurrency int, handler SweepHandler) *Sweep {
+	sweep := &Sweep{catalog: c, handler: handler, concurrency: concurrency}
+	sweep.startTimer = c.env.Clock.NewTimer(sweep.startPass)
+	sweep.stepTimer = c.env.Clock.NewTimer(sweep.visitSlice)
 	return sweep
 }
+
+// Select lets the pass skip the replicas outside selection, as the catalog is now. The handler calls it in StartPass. The pass
+// still visits all replicas if selection has many of them.
+func (s *Sweep) Select(selection Selection) { s.selectedKeys = s.catalog.selectKeys(selection) }
 
 // RequestPass starts a pass within delay, or when the running pass has ended if that is later.
 func (s *Sweep) RequestPass(delay time.Duration) { s.startTimer.RunWithin(delay) }
 
 // DelayNextPass keeps repeated passes to a small share of the CPU, however many replicas are stored.
 func (s *Sweep) DelayNextPass() {
-	s.earliestStartAt = s.engine.getTime() + time.Duration(s.engine.statistics.StoredReplicas)*passDelayPerReplica
+	s.earliestStartAt = s.catalog.env.Clock.Now() + time.Duration(s.catalog.counts.Active)*passDelayPerReplica
 }
 
 // DelayFirstPass leaves the start of a boot to the recovery and to the requests that wait for it.
 func (s *Sweep) DelayFirstPass() {
-	s.earliestStartAt = s.engine.getTime() + min(time.Duration(s.engine.statistics.StoredReplicas)*bootDelayPerReplica, maxBootDelay)
+	s.earliestStartAt = s.catalog.env.Clock.Now() + min(time.Duration(s.catalog.counts.Active)*bootDelayPerReplica, maxBootDelay)
 }
 
 // RequestUrgentPass is RequestPass that cancels DelayNextPass and DelayFirstPass.
@@ -72,7 +78,7 @@ func (s *Sweep) RequestUrgentPass(delay time.Duration) {
 }
 
 func (s *Sweep) startPass() {
-	if delay := s.earliestStartAt - s.engine.getTime(); delay > 0 {
+	if delay := s.earliestStartAt - s.catalog.env.Clock.Now(); delay > 0 {
 		s.RequestPass(delay)
 		return
 	}
@@ -80,7 +86,7 @@ func (s *Sweep) startPass() {
 	if s.isRunning {
 		return
 	}
-	s.isRunning, s.isScanned, s.nextKey = true, false, ""
+	s.isRunning, s.isScanned, s.nextKey, s.selectedKeys = true, false, "", nil
 	s.handler.StartPass()
 	s.visitSlice()
 }
@@ -94,15 +100,7 @@ func (s *Sweep) visitSlice() {
 		}
 		return
 	}
-	var keys []string
-	var states []*wire.ReplicaState
-	s.engine.scanEncodedStates(s.nextKey, func(key string, value []byte) bool {
-		keys = append(keys, key)
-		states = append(states, s.resolveState(key, value))
-		s.nextKey = key + "\x00"
-		return len(keys) < sweepSliceSize
-	})
-	s.isScanned = len(keys) < sweepSliceSize
+	keys, states := s.readSlice()
 	s.activeCount += len(keys) + 1
 	for index, key := range keys {
 		s.handler.VisitReplica(key, states[index], s.endVisit)
@@ -110,20 +108,38 @@ func (s *Sweep) visitSlice() {
 	if s.endVisit(); s.activeCount == 0 {
 		// No visit has left work behind, so the scheduler has seen the slice's whole cost, and it needs no pacing.
 		s.stepTimer.Stop()
-		s.engine.env.Admission.Post(admission.Repair, s.visitSlice)
+		s.catalog.env.Admission.Post(admission.Repair, s.visitSlice)
 	}
+}
+
+// readSlice returns the next replicas of the pass.
+func (s *Sweep) readSlice() (keys []string, states []*wire.ReplicaState) {
+	if s.selectedKeys != nil {
+		count := min(len(s.selectedKeys), sweepSliceSize)
+		for _, key := range s.selectedKeys[:count] {
+			if state := s.catalog.FindState(key); state != nil {
+				keys, states = append(keys, key), append(states, state)
+			}
+		}
+		s.selectedKeys = s.selectedKeys[count:]
+		s.isScanned = len(s.selectedKeys) == 0
+		return keys, states
+	}
+	s.catalog.scanTable(Active, s.nextKey, func(key string, value []byte) bool {
+		keys, states = append(keys, key), append(states, s.resolveState(key, value))
+		s.nextKey = key + "\x00"
+		return len(keys) < sweepSliceSize
+	})
+	s.isScanned = len(keys) < sweepSliceSize
+	return keys, states
 }
 
 // resolveState decodes value only if the metadata of key is not in memory.
 func (s *Sweep) resolveState(key string, value []byte) *wire.ReplicaState {
-	e := s.engine
-	if replica := e.Find(key); replica != nil {
-		return replica.state
-	}
-	state, isCached := e.states.Get(key)
-	if !isCached {
-		if state = disk.Decode[wire.ReplicaState](value); e.IsRecovering(state) {
-			e.cacheState(key, state)
+	state := s.catalog.findInMemory(key)
+	if state == nil {
+		if state = disk.Decode[wire.ReplicaState](value); s.catalog.IsRecovering(state) {
+			s.catalog.cacheState(key, state)
 		}
 	}
 	return state
@@ -139,9 +155,9 @@ func (s *Sweep) endVisit() {
 // getPause lets a pass wait as long as requests do. A recovery does not, because a replica that a request
 // reaches first recovers alone, at a higher cost.
 func (s *Sweep) getPause() time.Duration {
-	controller := s.engine.env.Admission
+	controller := s.catalog.env.Admission
 	pause := controller.GetInterval(admission.Repair, sweepPause)
-	if s.engine.statistics.RecoveringReplicas > 0 {
+	if s.catalog.counts.Recovering > 0 {
 		return pause
 	}
 	return max(pause, min(controller.GetDelay(admission.Read), admission.MaxDelay))

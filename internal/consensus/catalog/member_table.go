@@ -1,4 +1,4 @@
-package replication
+package catalog
 
 import (
 	"github.com/bivane/fabric/internal/format/disk"

@@ -1,0 +1,220 @@
+package catalog
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/storage/memory"
+)
+
+type fixture struct {
+	*Catalog
+	links *link.Manager
+}
+
+type silentNetwork struct{ host.Network }
+
+func (silentNetwork) Dial(string) host.ConnectionID { return 1 }
+
+func newNode(number int) *wire.Node {
+	name := fmt.Sprint("node-", number)
+	return &wire.Node{Name: name, Site: name, FailureDomain: name, Address: name}
+}
+
+func newFixture() fixture {
+	clock := host.NewClock(time.Time{})
+	env := &host.Environment{
+		Admission: admission.New(admission.Config{Clock: clock, Now: clock.Now, Wake: func() {}}),
+		Self:      newNode(0), BootID: 1, Clock: clock, Random: rand.New(rand.NewPCG(1, 1)), Network: silentNetwork{},
+		Disk: host.NewDisk(memory.New(func(uint64) {}), clock), Logger: slog.New(slog.DiscardHandler),
+	}
+	links := link.NewManager(env, nil)
+	return fixture{Open(env, links), links}
+}
+
+func (f fixture) reopen() fixture { return fixture{Open(f.env, f.links), f.links} }
+
+func newConfiguration(nodeNumbers ...int) *wire.Configuration {
+	configuration := &wire.Configuration{GroupId: 7, Index: 1}
+	for index, number := range nodeNumbers {
+		configuration.Members = append(configuration.Members, &wire.Member{ReplicaId: uint64(index + 1), Role: wire.Role_ROLE_VOTER, Node: newNode(number)})
+	}
+	return configuration
+}
+
+func newState(nodeNumbers ...int) *wire.ReplicaState {
+	return &wire.ReplicaState{
+		ReplicaId: 1, StorageId: 5, PublishedIndex: 1, RecoveredBootId: 1,
+		Record: &wire.Record{OwnerId: 1, Configuration: newConfiguration(nodeNumbers...)},
+	}
+}
+
+func selectNode(number int) Selection {
+	return Selection{IncludesPlacement: func(placement *Placement) bool {
+		return slices.ContainsFunc(placement.Nodes, func(node *wire.Node) bool { return node.Name == newNode(number).Name })
+	}}
+}
+
+func TestIndexesAndCountsEqualAScanAfterRandomChanges(t *testing.T) {
+	const nodeCount = 6
+	f, random := newFixture(), rand.New(rand.NewPCG(1, 2))
+	expected := map[string]*wire.ReplicaState{}
+	for range 2000 {
+		key := location.DocumentKey(fmt.Sprint(random.IntN(40)))
+		state, nodeNumbers := f.FindState(key), random.Perm(nodeCount)[:3+random.IntN(2)]
+		switch operation := random.IntN(20); {
+		case operation == 0:
+			f.env.BootID++
+			f = f.reopen()
+		case state == nil:
+			state = newState(nodeNumbers...)
+			f.CreateState(key, state)
+		case operation < 5:
+			f.DeleteState(key, state)
+			state = nil
+		case operation < 10:
+			next := newConfiguration(nodeNumbers...)
+			f.ReplaceConfiguration(key, state.Record.Configuration, next)
+			state.Record.Configuration = next
+			f.WriteState(key, state)
+		case operation < 15:
+			state.PublishedIndex = random.Uint64N(2)
+			f.WriteState(key, state)
+		default:
+			f.MarkRecovered(key, state)
+		}
+		if expected[key] = state.CloneVT(); state == nil {
+			delete(expected, key)
+		}
+		filterKeys := func(isIncluded func(*wire.ReplicaState) bool) []string {
+			return slices.DeleteFunc(append([]string{}, slices.Sorted(maps.Keys(expected))...), func(key string) bool { return !isIncluded(expected[key]) })
+		}
+		require.Equal(t, Counts{Active: len(expected), Recovering: len(filterKeys(f.IsRecovering))}, f.GetCounts())
+		require.Equal(t, filterKeys(HasPendingWork), f.selectKeys(Selection{IncludesPending: true}))
+		number := random.IntN(nodeCount)
+		shared := filterKeys(func(state *wire.ReplicaState) bool {
+			return slices.ContainsFunc(state.Record.Configuration.Members, func(member *wire.Member) bool { return member.Node.Name == newNode(number).Name })
+		})
+		require.Equal(t, shared, f.selectKeys(selectNode(number)))
+		require.Len(t, shared, f.CountShared(f.links.GetPeer(newNode(number))))
+	}
+}
+
+func TestPinnedStateIsCurrentBeforeItIsWritten(t *testing.T) {
+	f, state := newFixture(), newState(0, 1, 2)
+	f.CreateState("key", state)
+	f.PinState("key", state)
+	state.PublishedIndex = 0
+	require.Zero(t, f.FindState("key").PublishedIndex)
+	require.Equal(t, []string{"key"}, f.selectKeys(Selection{IncludesPending: true}))
+
+	f.UnpinState("key")
+	require.EqualValues(t, 1, f.FindState("key").PublishedIndex)
+	require.Empty(t, f.selectKeys(Selection{IncludesPending: true}))
+}
+
+func TestEachLifecycleSurvivesARestart(t *testing.T) {
+	f := newFixture()
+	f.AddDormant(&wire.KeyedRecord{Key: "dormant", Record: newState(0, 1, 2).Record})
+	f.CreateState("active", newState(0, 1, 2))
+	f.AddInactive(Quarantined, "damaged", newState(0, 1, 2))
+	f.CreateState("unregistered", newState(0, 1, 2))
+	f.AddUnregistered("unregistered")
+	f.DeleteState("unregistered", f.FindState("unregistered"))
+	f.WriteForwardingPointer("moved", newState(1, 2, 3).Record)
+
+	f = f.reopen()
+	require.Equal(t, Counts{Active: 1, Quarantined: 1, Unregistered: 1, DormantKeys: 1}, f.GetCounts())
+	require.NotNil(t, f.FindDormant("dormant", 7))
+	require.Nil(t, f.FindState("moved"))
+	require.NotNil(t, f.FindRecord("moved"))
+	require.Nil(t, f.FindRecord("damaged"))
+	require.Equal(t, []string{"damaged"}, f.ListInactiveKeys(Quarantined))
+	require.True(t, f.IsRecovering(f.ListInactive(Unregistered, "unregistered")[0]))
+
+	f.DeleteDormant("dormant", 7)
+	f.DeleteState("active", f.FindState("active"))
+	f.DeleteInactive(Quarantined, "damaged", f.ListInactive(Quarantined, "damaged")[0])
+	f.DeleteInactive(Unregistered, "unregistered", f.ListInactive(Unregistered, "unregistered")[0])
+	f.DeleteForwardingPointer("moved")
+	require.Zero(t, f.GetCounts())
+	require.Zero(t, f.reopen().GetCounts())
+	require.Nil(t, f.FindRecord("moved"))
+}
+
+type readCountingStore struct {
+	host.Store
+	readCount int
+}
+
+func (s *readCountingStore) Get(key []byte) ([]byte, bool) {
+	s.readCount++
+	return s.Store.Get(key)
+}
+
+func TestMetadataOfTheBootScanIsCachedUntilItExpires(t *testing.T) {
+	f := newFixture()
+	f.CreateState("key", newState(0, 1, 2))
+	restarted := f.reopen()
+	store := &readCountingStore{Store: f.env.Disk.Store}
+	f.env.Disk.Store = store
+	require.EqualValues(t, 1, restarted.FindState("key").ReplicaId)
+	require.Zero(t, store.readCount)
+
+	restarted.cache.purgeTimer.Reset(0)
+	f.env.Clock.RunTimers()
+	require.EqualValues(t, 1, restarted.FindState("key").ReplicaId)
+	require.Equal(t, 1, store.readCount)
+}
+
+// selectingHandler records the visits of a pass over selection.
+type selectingHandler struct {
+	sweep     *Sweep
+	selection Selection
+	keys      []string
+	isEnded   bool
+}
+
+func (h *selectingHandler) StartPass() { h.sweep.Select(h.selection) }
+func (h *selectingHandler) EndPass()   { h.isEnded = true }
+
+func (h *selectingHandler) VisitReplica(key string, _ *wire.ReplicaState, done func()) {
+	h.keys = append(h.keys, key)
+	done()
+}
+
+func (f fixture) runPass(selection Selection) []string {
+	handler := &selectingHandler{selection: selection}
+	handler.sweep = f.NewSweep(1, handler)
+	for handler.sweep.startPass(); !handler.isEnded; {
+		handler.sweep.visitSlice()
+	}
+	return handler.keys
+}
+
+func TestSweepVisitsItsSelectionOrAllReplicasIfThatIsLarge(t *testing.T) {
+	f := newFixture()
+	var fewKeys []string
+	for index := range 3 * sweepSliceSize {
+		fewKeys = append(fewKeys, fmt.Sprintf("few-%03d", index))
+		f.CreateState(fewKeys[index], newState(0, 1, 2))
+	}
+	for index := range maxSelectedKeyCount + 1 {
+		f.CreateState(fmt.Sprint("many-", index), newState(0, 1, 3))
+	}
+	require.Equal(t, fewKeys, f.runPass(selectNode(2)))
+	require.Len(t, f.runPass(selectNode(3)), f.GetCounts().Active)
+	require.Empty(t, f.runPass(selectNode(4)))
+}

@@ -1,0 +1,24 @@
+package catalog
+
+import (
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// HasOwnerDuties reports whether the owner has a move, a deletion or a revival to finish or a record to publish.
+func HasOwnerDuties(state *wire.ReplicaState) bool {
+	configuration := state.Record.Configuration
+	return configuration.TargetOwnerId != 0 || configuration.Deleted || !IsPublished(state) || len(configuration.Members) == 1
+}
+
+// HasPendingWork reports whether the replica with state must find its group an owner although no request asks for one.
+func HasPendingWork(state *wire.ReplicaState) bool {
+	return state.Record.OwnerId == state.ReplicaId && HasOwnerDuties(state) ||
+		location.IsMoving(state.Record.Configuration) || state.Record.Configuration.Deleted
+}
+
+// IsPublished reports whether the home shard has acknowledged the owner and configuration of state.
+// It is meaningful on the owner only.
+func IsPublished(state *wire.ReplicaState) bool {
+	return state.PublishedIndex == state.Record.Configuration.Index
+}
