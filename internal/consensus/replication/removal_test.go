@@ -26,7 +26,7 @@ func (c *conflictFixture) RequestComparison(key string) {
 func newConflictFixture(t *testing.T, isDeleted bool) *conflictFixture {
 	f := newFixture(t)
 	c := &conflictFixture{fixtureHost: f.host, base: f, peer: f.endpoints.findByID(2).peer, pointer: f.Record().CloneVT(), other: f.Record().CloneVT()}
-	f.engine.handler = c
+	f.engine.registry = c
 	c.other.Configuration.GroupId++
 	if c.pointer.Configuration.Deleted = isDeleted; !isDeleted {
 		c.pointer.Configuration.Members = c.pointer.Configuration.Members[1:]
