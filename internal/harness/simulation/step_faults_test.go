@@ -53,7 +53,9 @@ func newSmallScriptConfig() clusterConfig {
 }
 
 func runFaultAtStep(t *testing.T, start func(*script), step string, chosen fault, targetIndex int) {
-	s := newUninitializedScript(t, newSmallScriptConfig())
+	config := newSmallScriptConfig()
+	config.fabric.StartsUnfinalized = chosen.name == "previous_release" || chosen.name == "finalization"
+	s := newUninitializedScript(t, config)
 	s.initializeCluster()
 	s.runFor(time.Second)
 	s.injected.copyDisks()
