@@ -214,6 +214,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A fault with pauses above 40 s moved its documents each time](bugs/fault-with-long-pauses.md)
 - [A move in progress undid a later move to the current site](bugs/fenced-move-undoes-later-move.md)
 - [A fenced snapshot overwrote its successful retry](bugs/fenced-snapshot-overwrites-retry.md)
+- [An append took effect after its refusal, through a second attempt](bugs/fenced-refusal-runs-again.md)
 - [A page of 4039bb0 deleted or doubled another user's stored edits](bugs/first-release-deletes-foreign-queue.md)
 - [An edit that the first release stored was applied again under the next user](bugs/first-release-edit-applied-twice.md)
 - [A revival by the first release did not supersede a longer log](bugs/first-release-revival-lowers-index.md)

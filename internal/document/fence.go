@@ -58,19 +58,13 @@ func (s *Split) IsFenced(request *wire.Request) bool {
 // ExecuteFenced refuses attempt if a fence excludes it. Otherwise it executes it, and excludes the
 // request's earlier attempts unless they could no longer have an effect.
 func (s *Split) ExecuteFenced(attempt Attempt) {
-	request, counts := attempt.Request, s.getFenceCounts()
+	request := attempt.Request
 	isCountedMove := request.GetMove() != nil && attempt.IsFinalized
 	switch {
 	case isCountedMove && attempt.HasArrived:
 		// The answer changes nothing, so any count will do, and concurrent moves to one site all succeed.
 		s.executeAfterFence(attempt, raiseMoves, false)
-	case request.FenceCount < findRefusalCount(counts, request.GetAppend()):
-		// The gateway would repeat a fenced attempt, but only the client knows whether it still wants this edit.
-		s.refuseAttempt(attempt, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the request may be an earlier attempt of a refused append with client_seq %d; repeat it if it is not", request.GetAppend().FirstClientSeq))
-	case s.IsFenced(request):
-		s.refuseAttempt(attempt, wire.NewError(wire.ErrorCode_ERROR_CODE_FENCED,
-			"fence_count is %d, and the document's is %d", request.FenceCount, getCurrentCount(counts, request)))
+	case s.refuseIfFenced(attempt):
 	case request.GetAppend() != nil:
 		attempt.Execute(request, func(response *wire.Response) { s.finishAppend(attempt, response) })
 	case !request.HasAbandonedAttempt:
@@ -89,6 +83,23 @@ func (s *Split) ExecuteFenced(attempt Attempt) {
 	}
 }
 
+// refuseIfFenced answers attempt if a fence excludes it, and reports whether it did.
+func (s *Split) refuseIfFenced(attempt Attempt) bool {
+	request, counts := attempt.Request, s.getFenceCounts()
+	switch {
+	case request.FenceCount < findRefusalCount(counts, request.GetAppend()):
+		// The gateway would repeat a fenced attempt, but only the client knows whether it still wants this edit.
+		s.refuseAttempt(attempt, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the request may be an earlier attempt of a refused append with client_seq %d; repeat it if it is not", request.GetAppend().FirstClientSeq))
+	case s.IsFenced(request):
+		s.refuseAttempt(attempt, wire.NewError(wire.ErrorCode_ERROR_CODE_FENCED,
+			"fence_count is %d, and the document's is %d", request.FenceCount, getCurrentCount(counts, request)))
+	default:
+		return false
+	}
+	return true
+}
+
 func raiseMoves(counts *wire.FenceCounts, next uint64) { counts.Moves = next }
 
 // finishAppend fences only a refusal. Every failover repeats appends, and the client's window already excludes
@@ -96,6 +107,8 @@ func raiseMoves(counts *wire.FenceCounts, next uint64) { counts.Moves = next }
 func (s *Split) finishAppend(attempt Attempt, response *wire.Response) {
 	edits := attempt.Request.GetAppend()
 	switch mayBeAccepted := maySucceedLater(edits, response.Error); {
+	case mayBeAccepted && s.pipeline != nil && s.refuseIfFenced(attempt):
+		// Another attempt has raised a fence while this refusal waited. It may give the final answer, so this one must not run again.
 	case mayBeAccepted && attempt.IsFinalized && isRepeatedByClient(edits) && dependsOnDocument(response.Error):
 		s.executeAfterFence(attempt, func(counts *wire.FenceCounts, next uint64) { recordRefusal(counts, edits, next) }, false)
 	case mayBeAccepted && attempt.Request.HasAbandonedAttempt:
