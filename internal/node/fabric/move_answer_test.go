@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
 func newFencedMove(siteIndex int, fenceCount uint64, isRetry bool) *wire.Request {
@@ -148,5 +149,25 @@ func TestMoveFencesNoSnapshot(t *testing.T) {
 	for _, fenceCount := range []uint64{0, c.readFenceCount()} {
 		snapshot := &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1}}
 		require.Nil(t, c.submitRequest(0, &wire.Request{Operation: snapshot, IsFencedByClient: true, FenceCount: fenceCount}).Error)
+	}
+}
+
+func TestMoveIsNotRefusedAfterItsReservationMeetsAReset(t *testing.T) {
+	for senderName, senderSiteIndex := range map[string]int{"owner": 0, "target": targetSiteIndex} {
+		t.Run(senderName, func(t *testing.T) {
+			c, hasReset := newCluster(t), false
+			c.appendEdits(0, 1, "a")
+			c.submitRead(targetSiteIndex, 0)
+			c.OnSend = func(from, to *world.Node, frame *wire.Frame) bool {
+				hasReserve := slices.ContainsFunc(frame.Messages, func(message *wire.Message) bool { return message.GetReserve() != nil })
+				if !hasReset && hasReserve && c.GetSiteIndex(from) == senderSiteIndex {
+					hasReset = true
+					c.AfterFunc(0, func() { from.ResetConnections(to) })
+				}
+				return true
+			}
+			require.Nil(t, c.submitRequest(0, newFencedMove(targetSiteIndex, 0, false)).Error)
+			require.True(t, hasReset)
+		})
 	}
 }
