@@ -44,7 +44,7 @@ func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.N
 				continue
 			}
 			if peer := p.FindHost(key, site, holders...); peer != nil && peer.Node().FailureDomain == site.FailureDomain() &&
-				!(avoidsEmptied && p.isEmptied(peer.Node()) && slices.ContainsFunc(chosen, p.isEmptied)) {
+				(!avoidsEmptied || !p.isEmptied(peer.Node()) || !slices.ContainsFunc(chosen, p.isEmptied)) {
 				chosen = append(chosen, peer.Node())
 			}
 		}

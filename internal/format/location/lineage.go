@@ -85,7 +85,7 @@ func JudgeReplica(own *wire.Configuration, replicaID uint64, evidence Evidence) 
 	switch {
 	case other == nil:
 		return chooseVerdict(evidence.IsRevived, VerdictConflict, VerdictKeep)
-	case IsSameHistory(own, other) && !(evidence.IsRevived && isForked):
+	case IsSameHistory(own, other) && (!evidence.IsRevived || !isForked):
 		return chooseVerdict(isExcluded, VerdictErase, VerdictKeep)
 	case !evidence.IsRevived && other.Generation > own.Generation:
 		return chooseVerdict(!isSameGroup || isExcluded, VerdictErase, VerdictKeep)
