@@ -78,6 +78,15 @@ func NewDomainShortage(domainCount, voterCount int) error {
 // its replica, because it would otherwise have room again, and get the shard back.
 func (p *Placer) ChooseShardNodes(shardKey string, successors []*overlay.Site, ownerName string, holders ...*wire.Member) []*wire.Node {
 	nodes := p.ChooseNodes(shardKey, successors, nil, location.ShardVoterCount, holders...)
+	if index := slices.IndexFunc(nodes, p.isEmptied); index >= 0 && slices.ContainsFunc(nodes[index+1:], p.isEmptied) {
+		// The successors have too few other nodes. The shard's present sites come next, so that it stays where it is.
+		others := p.overlay.KnownSites()
+		present := slices.DeleteFunc(slices.Clone(others), func(site *overlay.Site) bool {
+			return !slices.ContainsFunc(holders, func(holder *wire.Member) bool { return holder.Node.Site == site.Name() })
+		})
+		successors = slices.Concat(successors, present, others)
+		nodes = p.ChooseNodes(shardKey, successors, nil, location.ShardVoterCount, holders...)
+	}
 	if len(nodes) < location.MinShardVoterCount {
 		return nil
 	}
