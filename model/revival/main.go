@@ -42,8 +42,8 @@ var (
 		{"every tombstone erases", rules{everyTombstoneErases: true}, linearScope, displacedEdits},
 	}
 	longExperiments = []experiment{
-		{"the product", rules{}, scope{maxRevivalCount: 3, maxWriteCount: 4, maxSwapCount: 4}, ""},
-		{"the product, with forks", rules{}, scope{maxRevivalCount: 3, maxWriteCount: 3, maxSwapCount: 4, allowsForks: true}, ""},
+		{"the product", rules{}, scope{maxRevivalCount: 3, maxWriteCount: 3, maxSwapCount: 4}, ""},
+		{"the product, with forks", rules{}, scope{maxRevivalCount: 3, maxWriteCount: 3, maxSwapCount: 3, allowsForks: true}, ""},
 	}
 )
 

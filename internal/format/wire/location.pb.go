@@ -501,7 +501,7 @@ type KeyedRecord struct {
 	ProposedClusterId uint64 `protobuf:"fixed64,3,opt,name=proposed_cluster_id,json=proposedClusterId,proto3" json:"proposed_cluster_id,omitempty"`
 	// In the result of a ShardBatchRead: the shard lost the registration of the key in a revival, and regained it from a replica.
 	IsReregistered bool `protobuf:"varint,4,opt,name=is_reregistered,json=isReregistered,proto3" json:"is_reregistered,omitempty"`
-	// In an update of a ShardCommand: the sender is recovering, or has found no quorum of the group.
+	// In an update of a ShardCommand from release 0.3.0: the sender is recovering, or has found no quorum of the group.
 	IsTentative bool `protobuf:"varint,5,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
 	// In an update of a ShardCommand: the record is a forwarding pointer, which only updates its own group's registration.
 	IsUpdateOnly  bool `protobuf:"varint,6,opt,name=is_update_only,json=isUpdateOnly,proto3" json:"is_update_only,omitempty"`
@@ -644,7 +644,7 @@ type LookupResult struct {
 	FromHomeShard bool `protobuf:"varint,3,opt,name=from_home_shard,json=fromHomeShard,proto3" json:"from_home_shard,omitempty"`
 	// If requested: the records of home shards next to that one on the ring.
 	AdjacentShards []*KeyedRecord `protobuf:"bytes,4,rep,name=adjacent_shards,json=adjacentShards,proto3" json:"adjacent_shards,omitempty"`
-	// The record of a replica that the node keeps although the home shard has registered another group. Routers ignore it.
+	// Only release 0.3.0 sets and reads it: the record of a replica that the node has set aside.
 	Unregistered  *Record `protobuf:"bytes,15,opt,name=unregistered,proto3" json:"unregistered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

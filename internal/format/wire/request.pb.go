@@ -2147,7 +2147,7 @@ type KnownConfiguration struct {
 	Term       uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Index      uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	GroupId    uint64                 `protobuf:"fixed64,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// The reader has found no quorum of the group.
+	// Only release 0.3.0 sets it, and no receiver reads it.
 	LacksQuorum   bool `protobuf:"varint,6,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -38,6 +38,7 @@ type cluster struct {
 	// replicaCount and maxReplicas are the settings of each node that starts from now on.
 	replicaCount, maxReplicas int
 	transferBytesPerSecond    int
+	startsUnfinalized         bool
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -75,6 +76,7 @@ func startSites(c *cluster, siteCount int, areaRTT time.Duration) *cluster {
 			return fabric.New(env, fabric.Config{
 				Overlay: overlay.Config{Seeds: []string{"site0-0", "site4-0"}}, MaxReplicas: c.maxReplicas,
 				Placement: placement.Config{Policy: baseline.Static{}}, ReplicaCount: c.replicaCount, TransferBytesPerSecond: c.transferBytesPerSecond,
+				StartsUnfinalized: c.startsUnfinalized,
 			})
 		},
 	})

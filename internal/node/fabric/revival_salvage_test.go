@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/operations/backup"
@@ -105,4 +106,22 @@ func TestSalvageReadsTheMostRecentLogToItsEnd(t *testing.T) {
 	require.Len(t, c.listUnregisteredHolders(), 2)
 	require.Equal(t, []string{documentID}, findNodeStatus(c.collectStatus(), holders[1].Self.Name).UnregisteredDocuments)
 	require.Equal(t, []string{"a", "b"}, c.salvageEdits())
+}
+
+func TestSalvageKeepsParkedYjsUpdates(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	// Client 1 inserts "a" into the text "t" at clock 0, and "c" at clock 5.
+	first, parked := []byte{1, 1, 1, 0, 4, 1, 1, 't', 1, 'a', 0}, []byte{1, 1, 1, 5, 0x84, 1, 4, 1, 'c', 0}
+	c.reviveShardWithout(func() []*world.Node {
+		siteIndex := c.listAreasWithoutShard()[0]
+		require.Nil(t, c.submitAppend(siteIndex, &wire.Append{ClientId: "a", FirstClientSeq: 1, Flags: wire.FlagYjs, Edits: [][]byte{first}}).Error)
+		request := &wire.Append{ClientId: "b", FirstClientSeq: 1, Flags: wire.FlagYjs, Edits: [][]byte{parked}, Parking: &wire.Parking{}}
+		require.True(t, c.submitAppend(siteIndex, request).IsParked)
+		return c.listHolders()
+	}).restoreDocument()
+	request := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{Backup: &wire.Backup{}}}}
+	response := c.executeCall(&wire.MaintenanceCall{Key: location.DocumentKey(documentID), Operation: &wire.MaintenanceCall_Request{Request: request}}).Response
+	require.Equal(t, []string{string(first)}, listContents(response.Page))
+	require.EqualValues(t, wire.FlagYjs, response.Page.Flags)
+	require.Len(t, response.ParkedUpdates, 1)
 }

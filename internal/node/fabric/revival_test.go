@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/operations"
 )
 
 func (c *cluster) startInspection(key string, revive bool, done func(*wire.Diagnosis)) {
@@ -306,4 +307,20 @@ func TestHomeShardRecoversBelowTheInheritedIndexOfAnEarlierTerm(t *testing.T) {
 	c.RunFor(time.Second)
 	c.restartAllNodes()
 	c.appendEdits(0, 1, "a")
+}
+
+func TestRevivalWaitsForTheFinalizationOfAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c, key := startSites(&cluster{t: t, startsUnfinalized: true}, 2*sitesPerArea, farRTT), location.DocumentKey(documentID)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Second)
+	lost := c.listHolders()[:2]
+	c.detachDisks(lost)
+	c.declareNodesLost(lost)
+	require.Contains(t, c.inspectGroup(key, true).Reason, "bivane upgrade finalize")
+	require.NoError(t, runOperation(c, func(manager *operations.Manager, done func(error)) { manager.FinalizeUpgrade(done) }))
+	c.RunFor(5 * time.Second)
+	c.inspectGroup(location.HomeShardKey(key), true)
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+	require.Equal(t, []string{"a"}, c.readEdits(6, 0))
 }
