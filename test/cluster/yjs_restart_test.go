@@ -41,8 +41,8 @@ func TestUpdateThatTheStoreCannotWriteSurvivesInTheReserve(t *testing.T) {
 
 func TestLargeUpdateThatTheStoreCannotWriteSurvivesAStop(t *testing.T) {
 	t.Parallel()
-	// The node may notice its isolation, and close the connection, before the disk is full.
-	knownbug.AllowFailure(t, checkUpdateAfterRestart(t, strings.Repeat("x", 1<<20), leaveOnFullDisk))
+	// The disk is full before the update arrives, so the node cannot queue it if it closes the connection first.
+	knownbug.ExpectFailure(t, checkUpdateWithFaults(t, strings.Repeat("x", 1<<20), fillDisk, stopOnFullDisk))
 }
 
 func cutPower(t *testing.T, _ *launcher.Cluster, stopping *launcher.Node, leave func()) {
@@ -51,26 +51,40 @@ func cutPower(t *testing.T, _ *launcher.Cluster, stopping *launcher.Node, leave 
 }
 
 func leaveOnFullDisk(t *testing.T, cluster *launcher.Cluster, stopping *launcher.Node, leave func()) {
-	require.NoError(t, cluster.AddFault(t.Context(), "disk", emulation.Fault{Nodes: []string{stopping.Name}, DiskFull: true}))
+	fillDisk(t, cluster, stopping)
 	stopOnFullDisk(t, cluster, stopping, leave)
+}
+
+func fillDisk(t *testing.T, cluster *launcher.Cluster, node *launcher.Node) {
+	require.NoError(t, cluster.AddFault(t.Context(), "disk", emulation.Fault{Nodes: []string{node.Name}, DiskFull: true}))
 }
 
 func stopOnFullDisk(t *testing.T, cluster *launcher.Cluster, stopping *launcher.Node, leave func()) {
 	leave()
-	require.NoError(t, cluster.AddFault(t.Context(), "disk", emulation.Fault{Nodes: []string{stopping.Name}, DiskFull: true}))
+	fillDisk(t, cluster, stopping)
 	if err := stopping.Terminate(t.Context()); err != nil {
 		require.ErrorContains(t, err, "no space left on device")
 	}
 	require.NoError(t, cluster.RemoveFault(t.Context(), "disk"))
 }
 
-// checkUpdateAfterRestart sends text to an isolated node. stop must close the connection with leave, and end the node.
-func checkUpdateAfterRestart(t *testing.T, text string, stop func(t *testing.T, cluster *launcher.Cluster, stopping *launcher.Node, leave func())) error {
+// nodeStop must close the connection with leave, and end the node.
+type nodeStop = func(t *testing.T, cluster *launcher.Cluster, stopping *launcher.Node, leave func())
+
+// checkUpdateAfterRestart sends text to an isolated node.
+func checkUpdateAfterRestart(t *testing.T, text string, stop nodeStop) error {
+	return checkUpdateWithFaults(t, text, func(*testing.T, *launcher.Cluster, *launcher.Node) {}, stop)
+}
+
+// checkUpdateWithFaults is checkUpdateAfterRestart that calls afterDial before it sends text.
+func checkUpdateWithFaults(t *testing.T, text string, afterDial func(*testing.T, *launcher.Cluster, *launcher.Node), stop nodeStop) error {
 	cluster := launchertest.Start(t, launcher.Config{})
 	owner, stopping := cluster.Nodes()[0], cluster.Nodes()[3]
 	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 0, "old")), nil)
 	endPartition := emulateFault(emulation.Fault{Isolate: true})(t, cluster, stopping)
-	socket := sendBeforeSync(t, stopping, yjs.StateVector{1: 3}, yjstest.EncodeInsertion(1, 3, text))
+	socket := dialNotes(t, stopping)
+	afterDial(t, cluster, stopping)
+	writeBeforeSync(t, socket, yjs.StateVector{1: 3}, yjstest.EncodeInsertion(1, 3, text))
 	stop(t, cluster, stopping, func() { _ = socket.Close(websocket.StatusNormalClosure, "") }) // The node may close first.
 	require.NoError(t, endPartition())
 	require.NoError(t, stopping.Start())
@@ -100,8 +114,18 @@ func TestUpdateThatLacksADependencyOutlivesItsNode(t *testing.T) {
 
 // sendBeforeSync returns the connection of a client with vector that has sent update.
 func sendBeforeSync(t *testing.T, node *launcher.Node, vector yjs.StateVector, update []byte) *websocket.Conn {
+	socket := dialNotes(t, node)
+	writeBeforeSync(t, socket, vector, update)
+	return socket
+}
+
+func dialNotes(t *testing.T, node *launcher.Node) *websocket.Conn {
 	socket, _, err := websocket.Dial(t.Context(), node.ClientURL+"/yjs/notes", nil)
 	require.NoError(t, err)
+	return socket
+}
+
+func writeBeforeSync(t *testing.T, socket *websocket.Conn, vector yjs.StateVector, update []byte) {
 	encoded := vector.Encode()
 	for _, message := range [][]byte{
 		slices.Concat(yjs.EncodeMessageHeader(yjs.MessageSyncStep1, len(encoded)), encoded),
@@ -109,7 +133,6 @@ func sendBeforeSync(t *testing.T, node *launcher.Node, vector yjs.StateVector, u
 	} {
 		require.NoError(t, socket.Write(t.Context(), websocket.MessageBinary, message))
 	}
-	return socket
 }
 
 // waitForSeq returns the document's seq once that is minSeq, or after a timeout.

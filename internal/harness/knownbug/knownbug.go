@@ -12,13 +12,3 @@ func ExpectFailure(t testing.TB, symptom error) {
 	}
 	t.Logf("expected failure: %v", symptom)
 }
-
-// AllowFailure is ExpectFailure for a symptom that depends on timing, where a pass proves no fix.
-func AllowFailure(t testing.TB, symptom error) {
-	t.Helper()
-	if symptom == nil {
-		t.Log("the known bug did not appear in this run")
-		return
-	}
-	ExpectFailure(t, symptom)
-}
