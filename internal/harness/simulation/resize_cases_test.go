@@ -14,6 +14,8 @@ import (
 func TestDocumentThatMovedDuringDomainShortageGrowsAfterIt(t *testing.T) {
 	config := newSmallScriptConfig()
 	config.sites = config.sites.SelectSites([]int{0, 1, 2, 3, 4})
+	// Before the finalization the setting of one node raises the target, and no node has to restart.
+	config.fabric.StartsUnfinalized = true
 	s := newEmptyScript(t, config)
 	s.connectClient(editorClient, "A")
 	s.writeAt("A")
