@@ -131,11 +131,11 @@ func (m *Manager) declareLost(target *wire.Target, done func(error)) {
 	}
 	sites := m.Overlay.NearestSites()
 	index := slices.IndexFunc(sites, func(site *overlay.Site) bool {
-		return site.Name() != target.Site && site.FailureDomain() != m.Env.Self.FailureDomain && site.CanHost()
+		return site.Name() != target.Site && site.FailureDomain() != m.Env.Self.FailureDomain && site.CanHost(overlay.Constraints{})
 	})
 	if index < 0 {
 		declareLocally(nil, nil)
 		return
 	}
-	callPeer(m.Overlay.HostPeer(sites[index], 0), &wire.OperatorRequest{Remove: target}, commandTimeout, declareLocally)
+	callPeer(m.Overlay.HostPeer(sites[index], 0, overlay.Constraints{}), &wire.OperatorRequest{Remove: target}, commandTimeout, declareLocally)
 }

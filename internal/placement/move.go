@@ -43,7 +43,7 @@ func (p *Placer) CancelOtherMove(replica *replication.Replica, siteName string, 
 		return
 	}
 	p.overlay.ResolveSite(siteName, func(site *overlay.Site, err error) {
-		if err != nil || !site.CanHost() || !canCancel() {
+		if err != nil || !site.CanHost(overlay.Constraints{}) || !canCancel() {
 			done(false)
 			return
 		}
@@ -63,7 +63,7 @@ func (p *Placer) MoveToSite(replica *replication.Replica, siteName string, isFen
 			done(migration.ErrBusy)
 		case err != nil:
 			done(err)
-		case !site.CanHost():
+		case !site.CanHost(overlay.Constraints{}):
 			done(fmt.Errorf("every node of site %q is down, draining or full", siteName))
 		default:
 			plan := p.buildOperatorPlan(replica, site)
@@ -89,7 +89,7 @@ func (p *Placer) buildOperatorPlan(replica *replication.Replica, target *overlay
 
 func (t *tracker) buildPlan(target *overlay.Site, reason wire.MoveReason) migration.Plan {
 	key := t.replica.Key()
-	owner := cmp.Or(t.placer.FindHost(key, target), t.placer.overlay.HostPeer(target, location.Position(key))).Node()
+	owner := cmp.Or(t.placer.FindHost(key, target), t.placer.overlay.HostPeer(target, location.Position(key), overlay.Constraints{})).Node()
 	// Only repair changes the number of voters, because the nodes' own settings may differ.
 	voterCount := max(location.MinVoterCount, location.CountVoters(t.replica.Configuration()))
 	return migration.Plan{Voters: []*wire.Node{owner}, FollowerCount: voterCount - 1, History: t.encodeHistory(target, reason)}

@@ -25,10 +25,14 @@ func (p *Placer) removeStoppingSites(key string, sites []*overlay.Site) []*overl
 	return slices.DeleteFunc(sites, func(site *overlay.Site) bool { return site.IsHostStopping(position) })
 }
 
+// GetConstraints returns what the group of key requires of a node. The nodes of holders may be full.
+func (p *Placer) GetConstraints(key string, holders ...*wire.Member) overlay.Constraints {
+	return overlay.Constraints{Holders: holders, HasRefusedSize: func(node *wire.Node) bool { return p.migrator.HasRefusedSize(key, node) }}
+}
+
 // FindHost returns the node of site that takes a replica of key, or nil. The nodes of holders may be full.
 func (p *Placer) FindHost(key string, site *overlay.Site, holders ...*wire.Member) *link.Peer {
-	hasRefusedSize := func(node *wire.Node) bool { return p.migrator.HasRefusedSize(key, node) }
-	return p.overlay.FindHostPeer(site, location.Position(key), hasRefusedSize, holders)
+	return p.overlay.HostPeer(site, location.Position(key), p.GetConstraints(key, holders...))
 }
 
 // ChooseNodes extends chosen to count nodes in different failure domains, from the first of sites
@@ -56,7 +60,7 @@ func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.N
 func (p *Placer) CheckDomainCount(voterCount int) error {
 	domains := map[string]bool{}
 	for _, site := range p.overlay.KnownSites() {
-		if site.CanHost() {
+		if site.CanHost(overlay.Constraints{}) {
 			domains[site.FailureDomain()] = true
 		}
 		if len(domains) >= voterCount {

@@ -1,6 +1,9 @@
 package placement
 
-import "github.com/bivane/fabric/internal/format/wire"
+import (
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/overlay"
+)
 
 // Policy places documents without regard to their editors.
 type Policy interface {
@@ -23,7 +26,7 @@ func (p *Placer) findRequiredSite(key string) (site, reason string) {
 func (t *tracker) returnToRequiredSite() {
 	name, _ := t.placer.findRequiredSite(t.replica.Key())
 	ring := t.placer.overlay
-	if site := ring.FindSite(name); site != nil && site != ring.LocalSite() && site.CanHost() {
+	if site := ring.FindSite(name); site != nil && site != ring.LocalSite() && site.CanHost(overlay.Constraints{}) {
 		t.runPlan(t.buildPlan(site, wire.MoveReason_MOVE_REASON_UNSPECIFIED), 0)
 	}
 }

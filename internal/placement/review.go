@@ -228,7 +228,7 @@ func (t *tracker) canReturnTo(site *overlay.Site) bool {
 	if site.Name() != t.previousSite {
 		return false
 	}
-	isRecovering := t.placer.overlay.HostPeer(site, location.Position(t.replica.Key())).IsRecovering()
+	isRecovering := t.placer.overlay.HostPeer(site, location.Position(t.replica.Key()), overlay.Constraints{}).IsRecovering()
 	if isRecovering {
 		t.scheduleReview(reviewInterval)
 	}

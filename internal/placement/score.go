@@ -31,7 +31,7 @@ type weightedSite struct {
 // isUnfit reports whether an impairment keeps the site from owning its editors' documents.
 func (s weightedSite) isUnfit() bool {
 	impairment := s.GetImpairment()
-	return impairment.IsUnstable || impairment.SyncDelay > 0 || s.HasImpairedNode() && !s.CanHost()
+	return impairment.IsUnstable || impairment.SyncDelay > 0 || s.HasImpairedNode() && !s.CanHost(overlay.Constraints{})
 }
 
 func sumWeights(entries []weightedSite) (sum float64) {
@@ -110,7 +110,7 @@ func (p *Placer) estimateLatency(entry, owner *overlay.Site) time.Duration {
 
 // acceptsReplica reports whether a replica of position may move to site of its own accord.
 func acceptsReplica(site *overlay.Site, position uint64) bool {
-	return site.CanHost() && !site.GetImpairment().IsUnstable && !site.IsSpilling(position)
+	return site.CanHost(overlay.Constraints{}) && !site.GetImpairment().IsUnstable && !site.IsSpilling(position)
 }
 
 // estimateGain returns how much sooner the edits of entry are acknowledged by target than by this site.

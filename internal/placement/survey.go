@@ -121,7 +121,7 @@ func (t *tracker) startSurvey(entries []weightedSite, candidates []candidate) (i
 			if pending := p.surveys[makeSitePair(entry.RingID(), listed.site.RingID())]; pending != nil {
 				pending.addWaiter(t)
 			} else if _, isMeasured := p.estimateRTT(entry.Site, listed.site); !isMeasured {
-				nodes = append(nodes, p.overlay.HostPeer(listed.site, position).Node())
+				nodes = append(nodes, p.overlay.HostPeer(listed.site, position, overlay.Constraints{}).Node())
 			}
 		}
 		switch surveyor := p.overlay.RangePeer(entry.Site, position); {
@@ -202,7 +202,7 @@ func (p *Placer) HandleSurvey(from *link.Peer, message *wire.Message) {
 
 // addNeighbours returns nodes and one node of each of the nearest sites that can host.
 func (p *Placer) addNeighbours(nodes []*wire.Node) []*wire.Node {
-	neighbours := slices.DeleteFunc(slices.Clone(p.overlay.NearestSites()), func(site *overlay.Site) bool { return !site.CanHost() })
+	neighbours := slices.DeleteFunc(slices.Clone(p.overlay.NearestSites()), func(site *overlay.Site) bool { return !site.CanHost(overlay.Constraints{}) })
 	for _, site := range neighbours[:min(len(neighbours), reportedNeighbourCount)] {
 		if !slices.ContainsFunc(nodes, func(node *wire.Node) bool { return node.Site == site.Name() }) {
 			nodes = append(slices.Clip(nodes), p.overlay.CounterpartPeer(site).Node())

@@ -23,11 +23,11 @@ func TestHostPeerSkipsDrainingAndFullNodes(t *testing.T) {
 	cluster.RunFor(time.Second)
 	require.Greater(t, observer.TopologyChangeCount, changeCount)
 	require.Equal(t, first.Self.Name, observer.RangePeer(site, 0).Node().Name)
-	require.Equal(t, second.Self.Name, observer.HostPeer(site, 0).Node().Name)
+	require.Equal(t, second.Self.Name, observer.HostPeer(site, 0, overlay.Constraints{}).Node().Name)
 
 	second.Do(func() { second.SetFull(true) })
 	cluster.RunFor(time.Second)
-	require.Nil(t, observer.HostPeer(site, 0))
+	require.Nil(t, observer.HostPeer(site, 0, overlay.Constraints{}))
 }
 
 func TestDrainingFlagSurvivesPowerLoss(t *testing.T) {

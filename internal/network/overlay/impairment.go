@@ -2,7 +2,6 @@ package overlay
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -54,7 +53,7 @@ func (o *Overlay) SetSpillShare(share float64) {
 // IsSpilling reports whether the site's host for position leaves that key to other sites. The low bits
 // of a position are independent of the high ones, which select the host.
 func (s *Site) IsSpilling(position uint64) bool {
-	host := s.selectHost(position)
+	host := s.selectHost(position, Constraints{})
 	return host != nil && position%spillStepCount < uint64(host.descriptor.SpillEighths)
 }
 
@@ -64,7 +63,7 @@ func (s *Site) GetImpairment() (result Impairment) {
 	if !s.hasImpairedNode {
 		return result
 	}
-	if host := s.selectHost(0); host != nil {
+	if host := s.selectHost(0, Constraints{}); host != nil {
 		result = host.Impairment
 	}
 	for _, node := range s.nodes {
@@ -79,24 +78,6 @@ func (s *Site) GetImpairment() (result Impairment) {
 func (s *Site) HasImpairedNode() bool { return s.hasImpairedNode }
 
 func (n *Node) isImpaired() bool { return n.Impairment != Impairment{} }
-
-// selectHost returns the node that takes a new replica of position, or nil.
-func (s *Site) selectHost(position uint64) *Node { return s.selectHostExcept(position, nil, nil) }
-
-// selectHostExcept is selectHost with the parameters of Overlay.FindHostPeer.
-func (s *Site) selectHostExcept(position uint64, isFull func(*wire.Node) bool, holders []*wire.Member) *Node {
-	canHost := func(node *Node) bool {
-		isOnNode := func(holder *wire.Member) bool { return holder.Node.Name == node.Node.Name }
-		return node.canHost() && (isFull == nil || !isFull(node.Node)) || node.canKeepReplica() && slices.ContainsFunc(holders, isOnNode)
-	}
-	isSound := func(node *Node) bool {
-		return node.Impairment.SyncDelay == 0 && !node.Impairment.IsUnstable && !node.isStopping() && canHost(node)
-	}
-	if node := s.selectNode(position, isSound); node != nil {
-		return node
-	}
-	return s.selectNode(position, canHost)
-}
 
 // HasUplinkDelay reports whether an impairment at either end inflates the round trips to site.
 func (o *Overlay) HasUplinkDelay(site *Site) bool {

@@ -148,7 +148,7 @@ func (t *table) selectNearest() {
 	})
 	replicaRTT := time.Duration(math.MaxInt64)
 	for _, site := range t.nearest {
-		if site.isMeasured() && site.rtt < replicaRTT && site.failureDomain != o.local.failureDomain && site.CanHost() {
+		if site.isMeasured() && site.rtt < replicaRTT && site.failureDomain != o.local.failureDomain && site.CanHost(Constraints{}) {
 			replicaRTT = min(replicaRTT, site.rtt+site.GetImpairment().GetFollowerDelay())
 			o.local.replicaRTT = replicaRTT
 		}

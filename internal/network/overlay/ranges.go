@@ -3,7 +3,6 @@ package overlay
 import (
 	"math/bits"
 
-	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -40,37 +39,6 @@ func (o *Overlay) SuccessorPeer(position uint64) *link.Peer {
 	return o.getPeer(o.local.selectNode(position, func(node *Node) bool {
 		return !node.isSuspected() && node.Node.Name != o.env.Self.Name
 	}))
-}
-
-// HostPeer is RangePeer for a new replica: it skips nodes that are unavailable, draining or full, and
-// if possible those that are impaired or stopping.
-func (o *Overlay) HostPeer(site *Site, position uint64) *link.Peer {
-	return o.FindHostPeer(site, position, nil, nil)
-}
-
-// FindHostPeer is HostPeer for one group. isFull, unless it is nil, names further nodes that are too full for it.
-// The nodes of holders have the replica already, so they may be full.
-func (o *Overlay) FindHostPeer(site *Site, position uint64, isFull func(*wire.Node) bool, holders []*wire.Member) *link.Peer {
-	host := o.getPeer(site.selectHostExcept(position, isFull, holders))
-	if suspected := site.selectNode(position, (*Node).isSuspected); host == nil && suspected != nil {
-		// The caller needs the site, so a background redial would be too slow.
-		o.getPeer(suspected).Probe()
-	}
-	return host
-}
-
-// IsHostStopping reports whether the node that HostPeer returns for position is about to stop.
-func (s *Site) IsHostStopping(position uint64) bool {
-	host := s.selectHost(position)
-	return host != nil && host.isStopping()
-}
-
-// FindRangeHost returns the node whose own range holds position if it can take a new replica, or nil.
-func (o *Overlay) FindRangeHost(site *Site, position uint64) *link.Peer {
-	if node := site.selectNode(position, func(*Node) bool { return true }); node != nil && node.canHost() && !node.isImpaired() {
-		return o.getPeer(node)
-	}
-	return nil
 }
 
 // CounterpartPeer is RangePeer for the middle of this node's own range.

@@ -126,7 +126,7 @@ func findByName(sites []*Site, name string) *Site {
 func countHostDomains(sites []*Site) int {
 	domains := map[string]bool{}
 	for _, site := range sites {
-		if site.CanHost() {
+		if site.CanHost(Constraints{}) {
 			domains[site.failureDomain] = true
 		}
 	}

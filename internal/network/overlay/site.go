@@ -28,10 +28,6 @@ func (n *Node) isSuspected() bool { return n.peer != nil && n.peer.IsSuspected()
 
 func (n *Node) isConnected() bool { return n.peer != nil && n.peer.IsConnected() && !n.isSuspected() }
 
-func (n *Node) canHost() bool { return !n.Full && n.canKeepReplica() }
-
-func (n *Node) canKeepReplica() bool { return !n.Draining && (n.peer == nil || n.peer.IsAvailable()) }
-
 func (n *Node) isStopping() bool { return n.peer != nil && n.peer.IsStopping() }
 
 // Site is what this node knows about a site. The overlay updates it in place.
@@ -102,9 +98,6 @@ func (s *Site) FindNode(name string) *Node {
 func (s *Site) IsLive() bool {
 	return slices.ContainsFunc(s.nodes, func(node *Node) bool { return !node.isSuspected() })
 }
-
-// CanHost reports whether the site has a node that is available and neither draining nor full.
-func (s *Site) CanHost() bool { return slices.ContainsFunc(s.nodes, (*Node).canHost) }
 
 func (s *Site) isMeasured() bool { return s.filter != nil }
 

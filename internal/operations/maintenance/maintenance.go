@@ -145,7 +145,7 @@ func (e *Executor) listSites(done func(*wire.MaintenanceResult)) {
 	e.Overlay.CrawlSites(func(sites, _ []*overlay.Site) {
 		result := &wire.MaintenanceResult{WireVersion: link.WireVersion}
 		for _, site := range sites {
-			if site.CanHost() {
+			if site.CanHost(overlay.Constraints{}) {
 				result.Sites = append(result.Sites, site.Name())
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 const (
@@ -35,7 +36,7 @@ type rebalancer struct {
 func (b *rebalancer) findDestination(key string) *link.Peer {
 	ring := b.repairer.Overlay
 	// The shardKeeper places home shards.
-	if peer := ring.FindRangeHost(ring.LocalSite(), location.Position(key)); peer != nil && !peer.IsSelf() && !location.IsShardKey(key) {
+	if peer := ring.FindRangeHost(ring.LocalSite(), location.Position(key), overlay.Constraints{}); peer != nil && !peer.IsSelf() && !location.IsShardKey(key) {
 		return peer
 	}
 	return nil

@@ -90,7 +90,7 @@ func (m *siteMonitor) pollSites() {
 
 // probeHost reports whether the last probe has found a usable node, and sends the next.
 func (m *siteMonitor) probeHost(site *overlay.Site, position uint64) bool {
-	peer := m.repairer.Overlay.HostPeer(site, position)
+	peer := m.repairer.Overlay.HostPeer(site, position, overlay.Constraints{})
 	if peer == nil {
 		return false
 	}

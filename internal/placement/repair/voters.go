@@ -119,11 +119,11 @@ func (r *Repairer) keepsFaultTolerance(replica *replication.Replica, voters []*w
 // canShrink reports whether the group may continue with a smaller quorum. Only a home shard does, and only
 // when an operator leaves too few failure domains, not while a remaining one is full.
 func (r *Repairer) canShrink(replica *replication.Replica, voters []*wire.Node) bool {
+	constraints := r.Placer.GetConstraints(replica.Key())
 	for _, site := range r.Overlay.KnownSites() {
 		isUsed := slices.ContainsFunc(voters, func(voter *wire.Node) bool { return voter.FailureDomain == site.FailureDomain() })
 		for _, node := range site.Nodes() {
-			isFull := node.Full || r.Migrator.HasRefusedSize(replica.Key(), node.Node)
-			if !isUsed && isFull && !node.Draining && !r.Membership.IsLost(node.Node) {
+			if !isUsed && constraints.IsFull(node) && !node.Draining && !r.Membership.IsLost(node.Node) {
 				return false
 			}
 		}

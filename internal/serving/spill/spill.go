@@ -122,8 +122,8 @@ func (s *Spiller) takeSample() {
 func (s *Spiller) queryNeighbours(delay time.Duration) {
 	var peers []*link.Peer
 	for _, site := range s.overlay.NearestSites() {
-		if len(peers) < neighbourCount && site.CanHost() && s.overlay.EstimateRTT(s.overlay.LocalSite(), site) <= maxNeighbourRTT {
-			peers = append(peers, s.overlay.HostPeer(site, s.env.Random.Uint64()))
+		if len(peers) < neighbourCount && site.CanHost(overlay.Constraints{}) && s.overlay.EstimateRTT(s.overlay.LocalSite(), site) <= maxNeighbourRTT {
+			peers = append(peers, s.overlay.HostPeer(site, s.env.Random.Uint64(), overlay.Constraints{}))
 		}
 	}
 	if len(peers) == 0 {
