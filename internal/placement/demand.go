@@ -52,7 +52,7 @@ type demand struct {
 	activeAt time.Duration
 	// arrivalDeadline is reconnectPeriod after a new person last arrived.
 	arrivalDeadline time.Duration
-	// changedAt is when an attendance last changed, or a site resumed after alternationMemory.
+	// changedAt is when a connectionState last changed, or a site resumed after alternationMemory.
 	changedAt time.Duration
 	// outageDeadline is outagePeriod after the last failure. Until then, a close may be that of a displaced
 	// client that returns to a site which is about to fail again.
@@ -96,7 +96,7 @@ func (d *demand) setEditors(e *entry, report *wire.Interest, now time.Duration) 
 	for _, id := range slices.Concat(visible, hidden) {
 		if p := e.findPerson(id); p == nil {
 			d.recordArrival(e, e.addPerson(id), slices.Contains(visible, id), now)
-		} else if p.attendance == attendanceSessionless {
+		} else if p.connectionState == connectionSessionless {
 			// A session's first edits may overtake its subscription.
 			e.requestCount = 0
 			d.recordArrival(e, p, slices.Contains(visible, id), now)
@@ -104,18 +104,18 @@ func (d *demand) setEditors(e *entry, report *wire.Interest, now time.Duration) 
 		}
 	}
 	for _, p := range e.people {
-		previous := p.attendance
+		previous := p.connectionState
 		switch {
 		case slices.Contains(visible, p.id):
 			d.showPerson(p, now)
 		case slices.Contains(hidden, p.id):
-			p.attendance, p.hiddenAt = attendanceHidden, cmp.Or(p.hiddenAt, now)
+			p.connectionState, p.hiddenAt = connectionHidden, cmp.Or(p.hiddenAt, now)
 		case p.hasSession():
-			p.attendance, p.isSuperseded = attendanceDeparted, false
+			p.connectionState, p.isSuperseded = connectionDeparted, false
 			e.departedAt, e.returnDeadline = now, max(e.returnDeadline, now+reconnectPeriod, d.outageDeadline)
 			e.isCutOff = e.isCutOff || now < d.outageDeadline
 		}
-		if p.attendance != previous {
+		if p.connectionState != previous {
 			hasChanged, d.changedAt = true, now
 		}
 	}
@@ -176,7 +176,7 @@ func (d *demand) showPerson(p *person, now time.Duration) {
 	case d.activeAt > p.hiddenAt:
 		p.hiddenTimeout = max(p.hiddenTimeout, 2*absence, handoffPeriod)
 	}
-	p.attendance, p.hiddenAt = attendanceVisible, 0
+	p.connectionState, p.hiddenAt = connectionVisible, 0
 }
 
 // recordEdits reports whether the edits may have changed who has weight.
@@ -193,12 +193,12 @@ func (d *demand) recordEdits(site string, edits *wire.Append, now time.Duration)
 	if typist == nil {
 		typist = e.addPerson(id)
 	}
-	if typist.attendance == attendanceDeparted && now >= e.departedAt+inFlightPeriod && !e.isCutOff {
-		typist.attendance = attendanceSessionless
+	if typist.connectionState == connectionDeparted && now >= e.departedAt+inFlightPeriod && !e.isCutOff {
+		typist.connectionState = connectionSessionless
 	}
 	hasChanged = len(d.entries) > 1 && (typist.activeAt.real <= d.changedAt || now-typist.activeAt.real >= handoffPeriod)
 	typist.activeAt = d.getInstant(now)
-	if typist.attendance == attendanceSessionless {
+	if typist.connectionState == connectionSessionless {
 		hasChanged = e.recordRequest(now)
 		if e.requestCount < minRequestCount && edits.PersonId == anonymousID {
 			return hasChanged
@@ -243,8 +243,8 @@ func (d *demand) hasSessions() bool { return slices.ContainsFunc(d.entries, (*en
 func (d *demand) removeExpired(now time.Duration) {
 	d.entries = slices.DeleteFunc(d.entries, func(e *entry) bool {
 		e.people = slices.DeleteFunc(e.people, func(p *person) bool {
-			return p.attendance == attendanceDeparted && (now >= e.returnDeadline || p.isBriefVisitor() && now >= e.departedAt+reconnectPeriod) ||
-				p.attendance == attendanceSessionless && now-p.activeAt.real > maxSessionlessTimeout
+			return p.connectionState == connectionDeparted && (now >= e.returnDeadline || p.isBriefVisitor() && now >= e.departedAt+reconnectPeriod) ||
+				p.connectionState == connectionSessionless && now-p.activeAt.real > maxSessionlessTimeout
 		})
 		return len(e.people) == 0
 	})

@@ -38,7 +38,7 @@ func (d *demand) describeEntries(now time.Duration, isComplete bool) (entries []
 	var people []*person
 	for _, e := range d.entries {
 		for _, p := range e.people {
-			if p.hasSession() || e.isCutOff && p.attendance == attendanceDeparted || p.attendance == attendanceSessionless && e.requestCount >= minRequestCount {
+			if p.hasSession() || e.isCutOff && p.connectionState == connectionDeparted || p.connectionState == connectionSessionless && e.requestCount >= minRequestCount {
 				people = append(people, p)
 			}
 		}
@@ -70,7 +70,7 @@ func (d *demand) describeEntries(now time.Duration, isComplete bool) (entries []
 
 func describePerson(p *person, at instant) *wire.PersonHistory {
 	known := &wire.PersonHistory{
-		Id: p.id, Active: at.encodeAge(p.activeAt), HasTyped: p.hasTyped, IsSessionless: p.attendance == attendanceSessionless,
+		Id: p.id, Active: at.encodeAge(p.activeAt), HasTyped: p.hasTyped, IsSessionless: p.connectionState == connectionSessionless,
 		IsGathered: p.isGathered && at.real-p.gatheringDeadline < idleTimeout, IsSuperseded: p.isSuperseded, IsShared: p.isShared,
 		HiddenTimeoutMilliseconds: encodeMilliseconds(p.hiddenTimeout), HasStayed: p.hasStayed,
 	}
@@ -108,12 +108,12 @@ func (d *demand) restoreEntries(entries []*wire.EntryHistory, describedAt, now t
 
 func restorePerson(known *wire.PersonHistory, at instant) *person {
 	p := &person{
-		id: known.Id, attendance: attendanceDeparted, activeAt: at.subtractAge(known.Active), hasTyped: known.HasTyped,
+		id: known.Id, connectionState: connectionDeparted, activeAt: at.subtractAge(known.Active), hasTyped: known.HasTyped,
 		isGathered: known.IsGathered, gatheringDeadline: at.real, isSuperseded: known.IsSuperseded, isShared: known.IsShared,
 		hiddenTimeout: decodeMilliseconds(known.HiddenTimeoutMilliseconds), hasStayed: known.HasStayed,
 	}
 	if known.IsSessionless {
-		p.attendance = attendanceSessionless
+		p.connectionState = connectionSessionless
 	}
 	if known.HiddenMilliseconds != nil {
 		p.hiddenAt = at.real - decodeMilliseconds(*known.HiddenMilliseconds)

@@ -5,22 +5,22 @@ import (
 	"time"
 )
 
-// attendance is how a person is connected at an entry site.
-type attendance uint8
+// connectionState is how a person is connected at an entry site.
+type connectionState uint8
 
 const (
-	attendanceSessionless attendance = iota
-	attendanceVisible
-	attendanceHidden
-	// attendanceDeparted lasts from the end of the person's last session until entry.returnDeadline.
-	attendanceDeparted
+	connectionSessionless connectionState = iota
+	connectionVisible
+	connectionHidden
+	// connectionDeparted lasts from the end of the person's last session until entry.returnDeadline.
+	connectionDeparted
 )
 
 // person is a token's subject, or else a client, at one entry site.
 type person struct {
-	id         uint32
-	attendance attendance
-	hasTyped   bool
+	id              uint32
+	connectionState connectionState
+	hasTyped        bool
 	// isGathered is set if somebody at another site opened the document at the same time, which
 	// is before gatheringDeadline.
 	isGathered        bool
@@ -41,7 +41,7 @@ type person struct {
 }
 
 func (p *person) hasSession() bool {
-	return p.attendance == attendanceVisible || p.attendance == attendanceHidden
+	return p.connectionState == connectionVisible || p.connectionState == connectionHidden
 }
 
 // isBriefVisitor reports whether p has shown no sign of taking part in the work on the document.

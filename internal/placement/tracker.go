@@ -26,7 +26,7 @@ const (
 // tracker decides the moves of one owned document.
 type tracker struct {
 	demand
-	settlement
+	hysteresis
 	placer  *Placer
 	replica *replication.Replica
 	timer   *host.Timer

@@ -56,7 +56,7 @@ func newWeigher(d *demand, now time.Duration, reversalFactor float64, areNear fu
 			}
 		}
 		for _, p := range e.people {
-			if p.attendance == attendanceVisible || p.attendance == attendanceSessionless && p.hasTyped {
+			if p.connectionState == connectionVisible || p.connectionState == connectionSessionless && p.hasTyped {
 				w.presentAt = max(w.presentAt, p.activeAt.real)
 			}
 		}
@@ -89,7 +89,7 @@ func (w *weigher) weighEntries() (weights []float64, peopleDigest uint32) {
 		}
 		if e := w.entries[index]; w.now < e.returnDeadline {
 			for _, p := range e.people {
-				if p.attendance == attendanceDeparted && w.isActive(e, p) {
+				if p.connectionState == connectionDeparted && w.isActive(e, p) {
 					ids = append(ids, p.id)
 				}
 			}
@@ -139,7 +139,7 @@ func (w *weigher) listCountedWriters(e *entry, hasSessions bool) (counted []*per
 		until = e.requestedAt
 	}
 	for _, p := range e.people {
-		if p.attendance == attendanceSessionless && until-p.activeAt.real < w.getSessionlessTimeout(e) {
+		if p.connectionState == connectionSessionless && until-p.activeAt.real < w.getSessionlessTimeout(e) {
 			counted = append(counted, p)
 		}
 	}
@@ -206,7 +206,7 @@ func (w *weigher) mayHaveHandedOff(e *entry) bool {
 func (w *weigher) getWaitDeadline(e *entry) (deadline time.Duration) {
 	for _, p := range e.people {
 		switch {
-		case p.attendance != attendanceDeparted || w.arrivalDeadline > e.departedAt || !w.isActive(e, p) || w.isConnected(p.id):
+		case p.connectionState != connectionDeparted || w.arrivalDeadline > e.departedAt || !w.isActive(e, p) || w.isConnected(p.id):
 		case !p.isBriefVisitor():
 			return e.returnDeadline
 		default:

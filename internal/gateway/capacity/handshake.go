@@ -40,7 +40,7 @@ func (g *Gate) QueueHandshake(cost time.Duration, start, expire func()) {
 		if g.GetEventWait() >= MaxAdmissionWait {
 			expire()
 		} else {
-			g.Lend(admission.Read, cost, start)
+			g.GrantCPU(admission.Read, cost, start)
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// sliceDuration is the CPU time that a Worker borrows at once.
+	// sliceDuration is the CPU time that a Worker is granted at once.
 	sliceDuration = 250 * time.Microsecond
 	// writeChunkBytes can be encrypted and written within a slice.
 	writeChunkBytes = 128 << 10
@@ -32,7 +32,7 @@ func (w *Worker) Yield() {
 	if w == nil || time.Until(w.sliceEnd) > 0 {
 		return
 	}
-	w.gate.waitForStart(func(start func()) { w.gate.Lend(w.class, sliceDuration, start) })
+	w.gate.waitForStart(func(start func()) { w.gate.GrantCPU(w.class, sliceDuration, start) })
 	w.sliceEnd = time.Now().Add(sliceDuration)
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxInlineBytes is the largest queue that is written without a writer, and that needs no loan of CPU time.
+	// maxInlineBytes is the largest queue that is written without a writer, and that needs no grant of CPU time.
 	maxInlineBytes = 64 << 10
 	// writeBufferBytes is small, because the writer of each slow client holds a buffer.
 	writeBufferBytes = 16 << 10

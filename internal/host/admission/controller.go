@@ -58,7 +58,7 @@ type Controller struct {
 	events       *Queue[event]
 	isClosed     bool
 	starts       *Queue[waitingStart]
-	loans        loans
+	cpuGrants    cpuGrants
 	clientDelays [ClassCount]time.Duration
 	meanDelay    meanDelay
 	memory       memoryBudget

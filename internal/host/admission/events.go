@@ -15,8 +15,8 @@ const (
 type event struct {
 	run      func()
 	postedAt time.Duration
-	// lentCost is 0 unless the event is a loan.
-	lentCost time.Duration
+	// grantedCost is 0 unless the event is a grant.
+	grantedCost time.Duration
 }
 
 // Post queues an event for the loop, and never blocks. Events of one class run in order. The caller
@@ -60,9 +60,9 @@ func (c *Controller) RunTurn(endTurn func()) (hasEvents bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, hasEvents = c.events.SelectClass()
-	hasEvents = hasEvents || c.loans.turnCost > 0
+	hasEvents = hasEvents || c.cpuGrants.turnCost > 0
 	c.progress.isIdle.Store(!hasEvents)
-	c.loans.turnCost = 0
+	c.cpuGrants.turnCost = 0
 	return hasEvents
 }
 
@@ -76,7 +76,7 @@ func (c *Controller) runEvents() {
 	batchDuration := min(c.getDelay(Edit, startedAt), BusyDelay) / turnsPerDelay
 	for {
 		class, found := c.events.SelectClass()
-		if !found || clock.Now()-startedAt+c.loans.turnCost >= max(class.getTurnDuration(), batchDuration) {
+		if !found || clock.Now()-startedAt+c.cpuGrants.turnCost >= max(class.getTurnDuration(), batchDuration) {
 			break
 		}
 		next := c.popEvent(class)

@@ -9,7 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
-// maxInlineBytes is the largest output that is written without a loan of CPU time.
+// maxInlineBytes is the largest output that is written without a grant of CPU time.
 const maxInlineBytes = 64 << 10
 
 // socket is both ends of a client's connection to a gateway. It implements service.Service for the client.
@@ -49,8 +49,8 @@ func (s *socket) sendToClient(sizeBytes int, handle func()) {
 	}
 }
 
-func (s *socket) runWithLoan(cost time.Duration, action func()) {
-	s.gate.Lend(admission.Read, s.Node.ScaleCost(cost), func() { s.goroutine.Run(cost, action) })
+func (s *socket) runWithGrant(cost time.Duration, action func()) {
+	s.gate.GrantCPU(admission.Read, s.Node.ScaleCost(cost), func() { s.goroutine.Run(cost, action) })
 }
 
 // writeOutput sends all queued messages together.
@@ -63,7 +63,7 @@ func (s *socket) writeOutput() {
 	}
 	switch {
 	case sizeBytes > maxInlineBytes:
-		s.runWithLoan(world.GetBytesCost(sizeBytes), finishWrite)
+		s.runWithGrant(world.GetBytesCost(sizeBytes), finishWrite)
 	case len(messages) > 0:
 		s.goroutine.Run(world.WriteCost+world.GetBytesCost(sizeBytes), finishWrite)
 	}

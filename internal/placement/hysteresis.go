@@ -22,8 +22,8 @@ const (
 	driftPeriod = 30 * time.Minute
 )
 
-// settlement records for which people a document is settled.
-type settlement struct {
+// hysteresis records for which people a document is settled.
+type hysteresis struct {
 	peopleDigest, settledDigest uint32
 	// gainSince is when the reviews of the settled document began to find a better site, or 0.
 	gainSince time.Duration
