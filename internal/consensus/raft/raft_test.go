@@ -109,6 +109,7 @@ func TestViolatedInvariantPanics(t *testing.T) {
 		"the term only rises":               func(f *fixture) { f.ForceCommit(f.state.Term) },
 		"only a committed entry is applied": func(f *fixture) { f.TakeCommitted() },
 		"a leader steps down":               func(f *fixture) { f.StartPreVote() },
+		"votes once in each term":           func(f *fixture) { f.castVote(f.state.Vote + 1) },
 		"the outbox is emptied": func(f *fixture) {
 			f.leader.Propose(nil)
 			f.leader.Propose(nil)

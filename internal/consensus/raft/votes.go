@@ -49,6 +49,7 @@ func (c *Core) mustReject(request *wire.RaftMessage) bool {
 
 func (c *Core) castVote(candidateID uint64) {
 	if c.state.Vote != candidateID {
+		c.assert(c.state.Vote == 0, "a replica votes once in each term")
 		c.state.Vote = candidateID
 		c.outbox.MustSaveState = true
 	}

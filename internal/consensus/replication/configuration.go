@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"fmt"
-
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -19,28 +17,13 @@ func (r *Replica) CanReconfigure() bool {
 func (r *Replica) ProposeConfiguration(edit func(*wire.Configuration), done func(isApplied bool)) {
 	next := r.Configuration().CloneVT()
 	edit(next)
-	assertSeparateDomains(r.key, next)
-	if !r.CanReconfigure() {
-		panic(fmt.Sprintf("replica %q cannot replace configuration %d", r.key, next.Index))
-	}
+	r.assertProposal(next)
 	if done == nil {
 		done = func(bool) {}
 	}
 	r.leadership.leader.ProposeConfiguration(next)
 	r.leadership.configurationDone, r.leadership.configurationIndex = done, next.Index
 	r.drainOutbox()
-}
-
-// assertSeparateDomains checks I2 for both halves of configuration.
-func assertSeparateDomains(key string, configuration *wire.Configuration) {
-	for index, first := range configuration.Members {
-		for _, second := range configuration.Members[:index] {
-			sharesHalf := first.Role == second.Role || first.Role == wire.Role_ROLE_VOTER || second.Role == wire.Role_ROLE_VOTER
-			if location.IsVoter(first) && location.IsVoter(second) && sharesHalf && first.Node.FailureDomain == second.Node.FailureDomain {
-				panic(fmt.Sprintf("group %q: two voters in failure domain %q", key, first.Node.FailureDomain))
-			}
-		}
-	}
 }
 
 // DecodeConfiguration returns the configuration that a configuration entry holds.

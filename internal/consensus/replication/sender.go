@@ -53,6 +53,9 @@ func (s *sender) chooseQueue(recipient *endpoint) *link.SendQueue {
 // sendOutbox sends or queues the messages of a step.
 func (s *sender) sendOutbox(outbox *raft.Outbox) {
 	r := s.replica
+	if len(outbox.Responses)+len(outbox.Messages) > 0 {
+		r.assertRecovered("send a Raft message")
+	}
 	for index := range outbox.Responses {
 		r.engine.responses.addResponse(r, &outbox.Responses[index])
 	}

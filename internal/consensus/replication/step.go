@@ -110,6 +110,7 @@ func (r *Replica) updateLeadership() {
 
 // stepMessage passes a message from another replica to Raft.
 func (r *Replica) stepMessage(message *wire.RaftMessage) {
+	r.assertRecovered("handle a Raft message")
 	r.core.Step(message)
 	r.finishStep()
 }

@@ -3,6 +3,7 @@ package routing
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
@@ -111,6 +112,7 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 	request := stampRequest(a.request, record, false)
 	request.ForwardCount, request.EntrySite = a.forwardCount, GetEntrySite(a.from, a.request)
 	request.Relayed = location.VersionOf(record) == a.getFollowedVersion()
+	assertProgress(key, a.request, request)
 	owner := router.links.GetPeer(location.Owner(record))
 	request.SetElapsed(router.env.Clock.Now() - a.receivedAt)
 	owner.Call(wire.NewRequestMessage(key, request), a.deadline-router.env.Clock.Now(), func(reply *wire.Message, err error) {
@@ -135,6 +137,16 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 		}
 		a.relayResponse(response, location.Newest(record, response.Record))
 	})
+}
+
+// assertProgress checks I5 on the requests themselves, because their versions are all that the next node knows.
+func assertProgress(key string, received, forwarded *wire.Request) {
+	receivedVersion, forwardedVersion := location.GetFollowedVersion(received), location.GetFollowedVersion(forwarded)
+	isFirstRelay := forwardedVersion == receivedVersion && forwarded.Relayed && !received.Relayed
+	if forwarded.ForwardCount <= received.ForwardCount || forwarded.ForwardCount > MaxForwardCount || !isFirstRelay && !forwardedVersion.IsAfter(receivedVersion) {
+		panic(fmt.Sprintf("a request for %q violates I5: it arrived at version %v with forward_count %d, and would leave at version %v with %d",
+			key, receivedVersion, received.ForwardCount, forwardedVersion, forwarded.ForwardCount))
+	}
 }
 
 // isOwnersRefusal reports whether a retryable failure shows that the owner works.
