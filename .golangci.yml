@@ -13,7 +13,7 @@ linters:
       rules:
         state-machines:
           files:
-            - "**/internal/{consensus,directory,document,placement}/**"
+            - "**/internal/{consensus,directory,document,placement,upgrade}/**"
             - "**/internal/{host,operations,operations/maintenance,node/fabric}/*.go"
             - "**/internal/format/{disk,location}/*.go"
             - "**/internal/network/{clusterstate,coordinate,link,membership,overlay,reachability}/*.go"

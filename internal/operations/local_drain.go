@@ -15,13 +15,13 @@ const (
 	drainCancelled = "0"
 )
 
+// NewOldestDrainEntry returns a request to drain the named node that any command supersedes.
+func NewOldestDrainEntry(nodeName string) *wire.ClusterEntry {
+	return &wire.ClusterEntry{Key: drainKeyPrefix + nodeName, Version: 1, Value: []byte(drainRequested)}
+}
+
 // followDrainEntries updates the node's draining flag whenever its entry changes.
 func (m *Manager) followDrainEntries() {
-	key := drainKeyPrefix + m.Env.Self.Name
-	if m.Overlay.LocalNode().Draining {
-		// Disk format 2 has only the flag. Any command supersedes this version.
-		m.Membership.MergeEntries(&wire.ClusterEntry{Key: key, Version: 1, Value: []byte(drainRequested)})
-	}
 	m.Membership.Subscribe(drainKeyPrefix, func(*wire.ClusterEntry) { m.ReviewDrain() })
 	m.ReviewDrain()
 }

@@ -45,6 +45,15 @@ func (m *Membership) RegisterInitialSite(name, failureDomain string) {
 	m.domains.registerSite(name, failureDomain, versionInitialSite)
 }
 
+// RegisterUpgradedSite registers the failure domain that a disk of format 2 has for a site.
+func (m *Membership) RegisterUpgradedSite(name, failureDomain string, isOwnValue bool) {
+	if isOwnValue {
+		m.domains.registerSite(name, failureDomain, versionUpgradedNode)
+	} else {
+		m.domains.registerSite(name, failureDomain, versionUpgradedTable)
+	}
+}
+
 // CheckFailureDomains returns an error while running nodes of one site disagree. Creating the cluster then
 // would fix the value of whichever node happened to connect first.
 func (m *Membership) CheckFailureDomains() error {
@@ -70,15 +79,6 @@ func (d failureDomains) registerSite(name, failureDomain string, version uint64)
 		version++
 	}
 	d.state.MergeEntries(&wire.ClusterEntry{Key: domainKeyPrefix + name, Version: version, Value: []byte(failureDomain)})
-}
-
-// registerUpgradedSites runs at the first start from a disk of format 2. The routing table covers the sites
-// whose own nodes have not started yet.
-func (d failureDomains) registerUpgradedSites() {
-	d.registerSite(d.env.Self.Site, d.env.Self.FailureDomain, versionUpgradedNode)
-	for _, site := range d.overlay.KnownSites() {
-		d.registerSite(site.Name(), site.FailureDomain(), versionUpgradedTable)
-	}
 }
 
 // getEntry returns the entry that fixes the failure domain of a site, or nil.

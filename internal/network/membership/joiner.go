@@ -73,7 +73,7 @@ func (j *joiner) HandleClusterContact(clusterID uint64, isClaim bool) {
 	if !j.isJoining() {
 		return
 	}
-	if m.isProposed(clusterID) {
+	if m.IsProposed(clusterID) {
 		m.storeCluster(&wire.ClusterState{ClusterId: clusterID})
 		m.links.FoundCluster(clusterID)
 		return
@@ -164,7 +164,7 @@ func (j *joiner) decideCluster() {
 		if j.conflict == nil {
 			m.env.Logger.Error("cannot join a cluster", "reason", conflict)
 		}
-	case clusterID != 0 && m.isProposed(clusterID):
+	case clusterID != 0 && m.IsProposed(clusterID):
 		j.HandleClusterContact(clusterID, false)
 	case clusterID != 0:
 		m.env.Logger.Info("joining an existing cluster", "cluster_id", fmt.Sprintf("%016x", clusterID))

@@ -30,54 +30,44 @@ type Membership struct {
 	removals removals
 	domains  failureDomains
 	// ownRefusal is why the cluster state excludes this node itself, or nil.
-	ownRefusal       error
-	hasLoadedFormat2 bool
+	ownRefusal error
 }
 
-// New applies the stored state to links and ring, and starts to join a cluster if the node has none.
-// onChange runs when the node has joined one, and when it learns of a removal.
+// New reads the node's cluster from its store. Start must follow in the same turn, after any migration of that store.
+// onChange runs when the node has joined a cluster, and when it learns of a removal.
 func New(env *host.Environment, links *link.Manager, ring *overlay.Overlay, onChange func()) *Membership {
 	m := &Membership{env: env, links: links, overlay: ring, state: links.State(), onChange: onChange}
 	m.domains = failureDomains{env: env, links: links, overlay: ring, state: m.state}
 	m.joiner = newJoiner(m)
 	startFlooder(env, links, ring)
 	links.SetJoiner(m.joiner)
-	m.loadCluster()
-	m.removals = listRemovals(m.state)
-	m.registerOwnSite()
-	m.applyAdmission()
-	links.SubscribeState(m.handleStateChange)
-	if m.ClusterID() == 0 {
-		m.joiner.startInquiries()
-	} else {
-		ring.ContactSeeds()
+	if stored := m.ReadStoredCluster(); stored != nil {
+		links.JoinCluster(stored.ClusterId)
 	}
 	return m
 }
 
-func (m *Membership) loadCluster() {
-	data, found := m.env.Disk.Get(clusterKey)
-	if !found {
-		return
-	}
-	stored := disk.Decode[wire.ClusterState](data)
-	m.links.JoinCluster(stored.ClusterId)
-	// Disk format 2 has its whole state in this record, and no entries.
-	if stored.ClusterId != 0 && !stored.JoinedLater && !m.isProposed(stored.ClusterId) {
-		m.hasLoadedFormat2 = true
-		m.domains.registerUpgradedSites()
-		m.ProposeCluster(stored.ClusterId)
-	}
-	for _, site := range stored.LostSites {
-		m.state.MergeEntries(newRemovalEntry(site, ""))
-	}
-	for _, node := range stored.LostNodes {
-		m.state.MergeEntries(newRemovalEntry("", node))
+// Start applies the cluster state to the links and the overlay, and starts to join a cluster if the node has none.
+func (m *Membership) Start() {
+	m.removals = listRemovals(m.state)
+	m.registerOwnSite()
+	m.applyAdmission()
+	m.links.SubscribeState(m.handleStateChange)
+	if m.ClusterID() == 0 {
+		m.joiner.startInquiries()
+	} else {
+		m.overlay.ContactSeeds()
 	}
 }
 
-// HasLoadedFormat2 reports whether this boot is the first on a member's store of disk format 2.
-func (m *Membership) HasLoadedFormat2() bool { return m.hasLoadedFormat2 }
+// ReadStoredCluster returns the record that names the node's cluster, or nil if its store has none.
+func (m *Membership) ReadStoredCluster() *wire.ClusterState {
+	data, found := m.env.Disk.Get(clusterKey)
+	if !found {
+		return nil
+	}
+	return disk.Decode[wire.ClusterState](data)
+}
 
 // ClusterID returns the cluster's ID, or 0 if this node has not joined one.
 func (m *Membership) ClusterID() uint64 { return m.links.ClusterID() }
@@ -110,7 +100,8 @@ func (m *Membership) ProposeCluster(clusterID uint64) {
 // RaiseClusterVersion is link.Manager.RaiseClusterVersion.
 func (m *Membership) RaiseClusterVersion(clusterID uint64) { m.links.RaiseClusterVersion(clusterID) }
 
-func (m *Membership) isProposed(clusterID uint64) bool {
+// IsProposed reports whether the cluster state has the result of ProposeCluster.
+func (m *Membership) IsProposed(clusterID uint64) bool {
 	return m.state.GetEntry(formatProposalKey(clusterID)) != nil
 }
 
@@ -139,7 +130,7 @@ func (m *Membership) storeCluster(record *wire.ClusterState) {
 // registerOwnSite waits for the cluster's proposal, with which the node has received all earlier entries.
 // Before that, the site may have a failure domain that the node does not know of.
 func (m *Membership) registerOwnSite() {
-	if m.domains.getEntry(m.env.Self.Site) == nil && m.isProposed(m.ClusterID()) {
+	if m.domains.getEntry(m.env.Self.Site) == nil && m.IsProposed(m.ClusterID()) {
 		m.domains.registerSite(m.env.Self.Site, m.env.Self.FailureDomain, versionNewSite)
 	}
 }

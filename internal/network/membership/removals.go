@@ -19,7 +19,7 @@ const (
 // DeclareLost permanently removes a node, or the whole site if node is empty. The name can never be
 // used again. The removal takes effect, and done runs, when it is durable on this node.
 func (m *Membership) DeclareLost(site, node string, done func()) {
-	m.state.MergeAfterSync(newRemovalEntry(site, node))
+	m.state.MergeAfterSync(NewRemovalEntry(site, node))
 	m.env.Disk.AfterSync(func() {
 		m.removals = listRemovals(m.state)
 		if done != nil {
@@ -34,8 +34,9 @@ func (m *Membership) IsLost(node *wire.Node) bool { return m.removals.findEntry(
 // removals holds the sorted names that the cluster state lists as removed.
 type removals struct{ sites, nodes []string }
 
-// newRemovalEntry travels with the indexes of the home shards, which the removed node can no longer report.
-func newRemovalEntry(site, node string) *wire.ClusterEntry {
+// NewRemovalEntry returns the removal of a node, or of the whole site if node is empty. It
+// travels with the indexes of the home shards, which the removed node can no longer report.
+func NewRemovalEntry(site, node string) *wire.ClusterEntry {
 	if node == "" {
 		return &wire.ClusterEntry{Key: removedSiteKeyPrefix + site, NeedsLazyEntries: true}
 	}
@@ -56,10 +57,10 @@ func listRemovals(state *clusterstate.Table) (r removals) {
 // findEntry returns the removal of node or of its site, or nil.
 func (r removals) findEntry(node *wire.Node) *wire.ClusterEntry {
 	if _, isRemoved := slices.BinarySearch(r.sites, node.Site); isRemoved {
-		return newRemovalEntry(node.Site, "")
+		return NewRemovalEntry(node.Site, "")
 	}
 	if _, isRemoved := slices.BinarySearch(r.nodes, node.Name); isRemoved {
-		return newRemovalEntry(node.Site, node.Name)
+		return NewRemovalEntry(node.Site, node.Name)
 	}
 	return nil
 }

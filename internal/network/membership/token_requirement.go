@@ -40,4 +40,4 @@ func (m *Membership) CheckAccessWithoutTokens() error {
 }
 
 // HasClusterState reports whether the node has joined a cluster, and has received its entries at least once.
-func (m *Membership) HasClusterState() bool { return m.ClusterID() != 0 && m.isProposed(m.ClusterID()) }
+func (m *Membership) HasClusterState() bool { return m.ClusterID() != 0 && m.IsProposed(m.ClusterID()) }

@@ -14,7 +14,6 @@ import (
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/directory/bootstrap"
 	"github.com/bivane/fabric/internal/directory/naming"
-	"github.com/bivane/fabric/internal/directory/upgrade"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -30,6 +29,7 @@ import (
 	"github.com/bivane/fabric/internal/serving/service"
 	"github.com/bivane/fabric/internal/serving/session"
 	"github.com/bivane/fabric/internal/serving/spill"
+	"github.com/bivane/fabric/internal/upgrade"
 )
 
 const (
@@ -129,6 +129,8 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.links = link.NewManager(env, handler)
 	f.overlay = overlay.New(env, f.links, config.Overlay, handler)
 	f.membership = membership.New(env, f.links, f.overlay, handler.handleMembershipChange)
+	wasFormat2 := upgrade.MigrateClusterState(env, f.overlay, f.membership)
+	f.membership.Start()
 	f.engine = replication.NewEngine(env, f.links, handler, handler)
 	f.recovery = recovery.New(env, f.links, f.membership, f.engine, handler)
 	f.migrator = migration.New(env, f.links, f.engine, migration.Config{BytesPerSecond: config.TransferBytesPerSecond}, handler)
@@ -142,7 +144,7 @@ func New(env *host.Environment, config Config) *Fabric {
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory, Recovery: f.recovery,
 		NodeNames: config.UpgradeNodes,
 	}
-	f.upgrade.Start()
+	f.upgrade.Start(wasFormat2)
 	f.repairer = repair.New(repair.Dependencies{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Directory: f.directory,
 		Engine: f.engine, Recovery: f.recovery, Router: f.router, Migrator: f.migrator, Placer: f.placer, ReplicaCount: config.ReplicaCount,

@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/upgrade"
 )
 
 // Node is a simulated machine and its newest boot.
@@ -46,6 +47,8 @@ func newBoot(env *host.Environment, config overlay.Config) *Boot {
 	b.Links = link.NewManager(env, b)
 	b.Overlay = overlay.New(env, b.Links, config, b)
 	b.Membership = membership.New(env, b.Links, b.Overlay, func() {})
+	upgrade.MigrateClusterState(env, b.Overlay, b.Membership)
+	b.Membership.Start()
 	return b
 }
 

@@ -1,9 +1,3 @@
-// Package upgrade delays recovery in a cluster that comes from disk format 2 (rule 11 of docs/internals/consensus.md).
-//
-// That format's release changed voters without registering them, so only a group's newest members may know of
-// its newest configuration. Any node may be such a member, so surveys wait until every node has published
-// what it stores. That format has no list of all nodes, so the operator gives it.
-// A cluster that never had format 2 has none of this package's entries, and never waits.
 package upgrade
 
 import (
@@ -45,7 +39,14 @@ const (
 	phasePublished
 )
 
-// Barrier is one node's part in the upgrade. Set every exported field before Start.
+// Barrier delays recovery in a cluster that comes from disk format 2 (rule 11 of docs/internals/consensus.md).
+//
+// That format's release changed voters without registering them, so only a group's newest members may know of
+// its newest configuration. Any node may be such a member, so surveys wait until every node has published
+// what it stores. That format has no list of all nodes, so the operator gives it.
+// A cluster that never had format 2 has none of the barrier's entries, and never waits.
+//
+// Set every exported field before Start.
 type Barrier struct {
 	Env        *host.Environment
 	Links      *link.Manager
@@ -63,9 +64,9 @@ type Barrier struct {
 	hasStartedPublication bool
 }
 
-// Start must run in the boot's first turn, whose write also ends the store's format 2.
-func (b *Barrier) Start() {
-	if b.Membership.HasLoadedFormat2() {
+// Start must run in the boot's first turn, whose write also ends the store's format 2. wasFormat2 is the result of MigrateClusterState.
+func (b *Barrier) Start(wasFormat2 bool) {
+	if wasFormat2 {
 		b.announceNode()
 	}
 	b.publishNodeNames()
