@@ -260,7 +260,7 @@ func (n *node) startGateway(context.Context) error {
 			Fabric: n.fabric.Service(), Admission: n.loop.Admission(), Now: n.loop.Now, ObserveAck: n.metrics.ackLatency.Observe,
 		},
 		Site: n.self.Site, Node: n.self.Name, Sites: &n.state.sites, Turn: &n.turn, Gate: n.gate,
-		IsSpilled:   n.fabric.Spiller().IsSpilled,
+		IsSpilled:   n.fabric.Offload().IsSpilled,
 		CheckAccess: n.access.clientRefusal.Load, CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
 		Verifier: n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},

@@ -41,7 +41,7 @@ func (r *Recovery) answerQueries(from *link.Peer, bootID uint64, request *wire.M
 
 func (r *Recovery) answerQuery(from *link.Peer, query *wire.Query, stopToken uint64) *wire.Report {
 	if query.Recovering {
-		r.recordObstacleOfAsker(query)
+		r.recordBlockReasonOfAsker(query)
 		r.confirmOwnership(query)
 	}
 	report := r.engine.AnswerQuery(from, query)

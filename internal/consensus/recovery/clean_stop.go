@@ -153,7 +153,7 @@ func (s *survey) resumeByToken(required round) {
 		s.engine.ResumeReplica(s.key, s.state)
 	case verdict == tokenNeedsHomeRead && s.phase == phaseQuerying && slices.ContainsFunc(required, (*answer).isMissing):
 		// The read does not wait for the missing answers, because a query to a machine that is down takes seconds to fail.
-		s.recordObstacle(obstacle{cause: causeHomeShard})
+		s.recordBlockReason(blockReason{cause: causeHomeShard})
 		s.readHomeShard()
 	}
 }

@@ -21,7 +21,7 @@ func (s *survey) concludeFullSurvey(required round) {
 			s.advanceSurvey()
 			return
 		}
-		s.recordObstacle(obstacle{cause: causeSilentMember, silent: required.listSilentPeers(), isUrgent: s.isUrgent})
+		s.recordBlockReason(blockReason{cause: causeSilentMember, silent: required.listSilentPeers(), isUrgent: s.isUrgent})
 		s.finishSurvey(false)
 	case !s.engine.IsIntact(s.key, s.state):
 		s.concludeRecovery(answered)
@@ -57,7 +57,7 @@ func (s *survey) concludeRecovery(answers round) {
 		s.firstRound, s.repeated, s.round = s.round, newest, nil
 		s.advanceSurvey()
 	case needsHomeRead && s.phase == phaseQuerying:
-		s.recordObstacle(obstacle{cause: causeHomeShard})
+		s.recordBlockReason(blockReason{cause: causeHomeShard})
 		s.readHomeShard()
 	case isShardInDoubt:
 		// A home shard reads itself only to find a newer configuration.

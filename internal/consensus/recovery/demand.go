@@ -37,8 +37,8 @@ func (r *Recovery) joinDemand(queries []*wire.Query) {
 // resumeUnblocked repeats the urgent surveys, and those of home shards, whose silent members have all returned
 // or been removed. The sweep would reach them only after its running pass.
 func (r *Recovery) resumeUnblocked() {
-	for _, key := range r.obstacles.own.Keys() {
-		found, _ := r.obstacles.own.Peek(key)
+	for _, key := range r.blockReasons.own.Keys() {
+		found, _ := r.blockReasons.own.Peek(key)
 		if len(found.silent) > 0 && !slices.ContainsFunc(found.silent, r.isBlocking) && (location.IsShardKey(key) || found.isUrgent) {
 			delete(r.demanded, key)
 			r.Prioritize(key)

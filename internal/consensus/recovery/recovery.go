@@ -57,7 +57,7 @@ type Recovery struct {
 	fences       fences
 	lastStop     lastStop
 	heldTokens   heldTokens
-	obstacles    obstacles
+	blockReasons blockReasons
 	cutLinks     *cutLinks
 	findings     findings
 	sweep        *catalog.Sweep
@@ -92,7 +92,7 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 		surveys: map[string]*survey{}, demanded: map[string]bool{}, confirming: map[string]bool{}, senders: map[string]*wire.Member{},
 		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(),
 	}
-	r.obstacles, r.cutLinks = newObstacles(), newCutLinks(env.Clock, links, engine)
+	r.blockReasons, r.cutLinks = newBlockReasons(), newCutLinks(env.Clock, links, engine)
 	r.passTimer = env.Clock.NewTimer(func() {
 		if r.hasUnsurveyedReplica() {
 			r.sweep.RequestPass(0)
@@ -139,7 +139,7 @@ func (r *Recovery) HandleSender(key string, sender *link.Peer, senderID uint64) 
 // forgetRecovery drops what only an unfinished recovery of key needs.
 func (r *Recovery) forgetRecovery(key string) {
 	delete(r.senders, key)
-	r.obstacles.own.Remove(key)
+	r.blockReasons.own.Remove(key)
 }
 
 // HandleMembershipChange follows the removal of a node, which now counts as answering "lost".

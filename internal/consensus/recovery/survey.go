@@ -22,8 +22,8 @@ type survey struct {
 	phase surveyPhase
 	// isUrgent is set once a request waits for the survey.
 	isUrgent bool
-	// hasAnnouncedObstacle is set once the leader has been told what blocks the survey.
-	hasAnnouncedObstacle bool
+	// hasAnnouncedBlockReason is set once the leader has been told what blocks the survey.
+	hasAnnouncedBlockReason bool
 	// last is the end of the log at the start of a full survey. A recovering replica does not change it.
 	last raft.Position
 	// newest holds the newest committed configuration that is known.
@@ -164,7 +164,7 @@ func (s *survey) queryMember(member *wire.Member) *answer {
 
 // markUrgent repeats the unanswered queries, which may be waiting in a paced batch.
 func (s *survey) markUrgent() {
-	defer s.announceObstacle()
+	defer s.announceBlockReason()
 	if s.isUrgent {
 		return
 	}
@@ -187,7 +187,7 @@ func (s *survey) sendQuery(asked *answer) {
 		AskerId: s.state.ReplicaId, LastTerm: s.last.Term, LastIndex: s.last.Index,
 	}
 	if s.isUrgent && query.Recovering {
-		query.Obstacle = s.describeOwnObstacle(s.key)
+		query.Obstacle = s.describeOwnBlockReason(s.key)
 	}
 	s.batcher.sendQuery(asked.peer, s.isUrgent, query, func(report *wire.Report) {
 		version := s.fences.getVersion(asked.peer)

@@ -37,7 +37,9 @@ func TestViolationOfAnInvariantStopsTheNode(t *testing.T) {
 		"I7: replica ID 4 would be reused": func(f fixture) {
 			f.commitConfiguration(addLearner)
 			f.commitConfiguration(func(next *wire.Configuration) { next.Members = next.Members[:3] })
-			f.ProposeConfiguration(func(next *wire.Configuration) { next.Members = append(next.Members, newMember(4, wire.Role_ROLE_LEARNER)) }, nil)
+			f.ProposeConfiguration(func(next *wire.Configuration) {
+				next.Members = append(next.Members, newMember(4, wire.Role_ROLE_LEARNER))
+			}, nil)
 		},
 		"I7: replica ID 4 would not be below": proposeEdit(func(next *wire.Configuration) {
 			addLearner(next)

@@ -25,10 +25,10 @@ import (
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/placement/repair"
 	"github.com/bivane/fabric/internal/serving/cache"
+	"github.com/bivane/fabric/internal/serving/offload"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
 	"github.com/bivane/fabric/internal/serving/session"
-	"github.com/bivane/fabric/internal/serving/spill"
 	"github.com/bivane/fabric/internal/upgrade"
 )
 
@@ -101,7 +101,7 @@ type Fabric struct {
 	sessions    *session.Manager
 	names       *naming.Generator
 	placer      *placement.Placer
-	spiller     *spill.Spiller
+	offload     *offload.Controller
 	directory   *directory.Directory
 	repairer    *repair.Repairer
 	initializer *bootstrap.Initializer
@@ -137,7 +137,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.router = routing.NewRouter(env, f.links, f.overlay, f.engine, handler)
 	f.sessions = session.NewManager(env, f.links, f.overlay, f.router, handler)
 	f.placer = placement.New(env, f.links, f.overlay, f.migrator, f.sessions, config.Placement, config.ReplicaCount)
-	f.spiller = spill.New(env, f.overlay, handler)
+	f.offload = offload.New(env, f.overlay, handler)
 	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers, f.membership.IsLost)
 	f.names = &naming.Generator{Env: env, Overlay: f.overlay, Engine: f.engine, PrepareRoute: f.sessions.PrepareRoute}
 	f.upgrade = &upgrade.Barrier{
@@ -195,8 +195,8 @@ func (f *Fabric) hasMaxReplicas() bool {
 	return f.engine.Statistics().StoredReplicas+f.engine.Catalog().GetCounts().DormantKeys >= f.config.MaxReplicas
 }
 
-// Spiller returns the rule by which the node leaves new work to other sites.
-func (f *Fabric) Spiller() *spill.Spiller { return f.spiller }
+// Offload returns the rule by which the node leaves new work to other sites.
+func (f *Fabric) Offload() *offload.Controller { return f.offload }
 
 // MeasureClockOffset compares the node's wall clock with those of its peers.
 func (f *Fabric) MeasureClockOffset(done func(offset time.Duration)) {
@@ -264,7 +264,7 @@ func (f *Fabric) Statistics() Statistics {
 	return Statistics{
 		Replication: f.engine.Statistics(), Routing: f.router.Statistics(), Migration: f.migrator.Statistics(),
 		Sessions: f.sessions.SessionCount(), Repairs: f.repairer.CompletedCount(), Failovers: f.failoverCount,
-		SpillShare: f.spiller.GetShare(), Cache: f.sessions.Cache().Statistics(), Moves: f.moveCount, Reversals: f.placer.ReversalCount(),
+		SpillShare: f.offload.GetShare(), Cache: f.sessions.Cache().Statistics(), Moves: f.moveCount, Reversals: f.placer.ReversalCount(),
 	}
 }
 

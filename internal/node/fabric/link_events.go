@@ -54,10 +54,10 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 	case *wire.Message_ComparisonRequest:
 		w.recovery.HandleReset(from)
 	case *wire.Message_Reserve:
-		w.spiller.NoteNewWork()
+		w.offload.NoteNewWork()
 		w.migrator.HandleReserve(from, message)
 	case *wire.Message_LoadReport:
-		w.spiller.HandleQuery(from, message)
+		w.offload.HandleQuery(from, message)
 	case *wire.Message_Chunk:
 		w.migrator.HandleChunk(from, message)
 	case *wire.Message_Reservation:

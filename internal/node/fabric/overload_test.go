@@ -412,7 +412,7 @@ func (c *cluster) loadNodes(duration time.Duration, nodes ...*world.Node) {
 		for _, node := range nodes {
 			node.SetCPUSlowdown(1)
 			node.Do(func() {
-				getFabric(node).Spiller().IsSpilled(0)
+				getFabric(node).Offload().IsSpilled(0)
 				getFabric(node).Service().Open(service.OpenOptions{DocumentID: node.Self.Name, ClientID: c.Now().String(), Editor: true}, &recorder{})
 				node.Environment().Clock.AfterFunc(time.Millisecond, func() {})
 				node.ChargeCPU(period - 5*time.Millisecond)
@@ -426,16 +426,16 @@ func (c *cluster) loadNodes(duration time.Duration, nodes ...*world.Node) {
 func TestNodeThatStaysBusySpillsAndTakesWorkBackSlowly(t *testing.T) {
 	c := newCluster(t)
 	t.Cleanup(c.Close)
-	spiller := getFabric(c.Nodes()[0]).Spiller()
+	controller := getFabric(c.Nodes()[0]).Offload()
 	isSpillingForNeighbour := func() bool { return getFabric(c.Nodes()[2]).Overlay().PeekSite(getSiteName(0)).IsSpilling(0) }
 	c.loadNodes(8*time.Second, c.getSiteNodes(0)...)
-	require.True(t, spiller.IsSpilled(1<<63))
+	require.True(t, controller.IsSpilled(1<<63))
 	require.True(t, isSpillingForNeighbour())
 
 	c.RunFor(30 * time.Second)
-	require.InDelta(t, 0.5, spiller.GetShare(), 0.05)
+	require.InDelta(t, 0.5, controller.GetShare(), 0.05)
 	c.RunFor(35 * time.Second)
-	require.False(t, spiller.IsSpilled(0))
+	require.False(t, controller.IsSpilled(0))
 	require.False(t, isSpillingForNeighbour())
 }
 
@@ -446,7 +446,7 @@ func TestRegionThatIsBusyAsAWholeSpillsNothing(t *testing.T) {
 	for range 2 {
 		c.loadNodes(8*time.Second, region...)
 		for _, node := range region {
-			require.Zero(t, getFabric(node).Spiller().GetShare())
+			require.Zero(t, getFabric(node).Offload().GetShare())
 		}
 		c.RunFor(5 * time.Second)
 	}
@@ -455,9 +455,9 @@ func TestRegionThatIsBusyAsAWholeSpillsNothing(t *testing.T) {
 func TestSpillingEndsAtOnceWhenTheNeighboursBecomeBusy(t *testing.T) {
 	c := newCluster(t)
 	t.Cleanup(c.Close)
-	spiller := getFabric(c.Nodes()[0]).Spiller()
+	controller := getFabric(c.Nodes()[0]).Offload()
 	c.loadNodes(8*time.Second, c.Nodes()[0])
-	require.True(t, spiller.IsSpilled(0))
+	require.True(t, controller.IsSpilled(0))
 	c.loadNodes(8*time.Second, c.Nodes()[:sitesPerArea*nodesPerSite]...)
-	require.False(t, spiller.IsSpilled(0))
+	require.False(t, controller.IsSpilled(0))
 }

@@ -171,10 +171,10 @@ func (w wiring) DescribeUpgradeDelay(key string) string { return w.upgrade.Descr
 // IsRegistrationStalled implements migration.Handler.
 func (w wiring) IsRegistrationStalled(key string) bool { return w.directory.IsRegistrationStalled(key) }
 
-// CountWork implements spill.Node.
+// CountWork implements offload.Node.
 func (w wiring) CountWork() int { return w.sessions.SessionCount() + int(w.moveCount) }
 
-// HasMoveBacklog implements spill.Node.
+// HasMoveBacklog implements offload.Node.
 func (w wiring) HasMoveBacklog() bool { return w.migrator.HasMoveBacklog() }
 
 // IsSpilling implements migration.Handler.

@@ -15,57 +15,57 @@ import (
 )
 
 const (
-	maxObstacleCount = 16384
-	// obstacleLifetime exceeds the time between two surveys of a replica whose home shard does not answer.
-	obstacleLifetime = 10 * time.Second
+	maxBlockReasonCount = 16384
+	// blockReasonLifetime exceeds the time between two surveys of a replica whose home shard does not answer.
+	blockReasonLifetime = 10 * time.Second
 )
 
-// obstacles remembers why recent recoveries have not ended, so that an error can name the node to bring
+// blockReasons remembers why recent recoveries have not ended, so that an error can name the node to bring
 // back. Nothing that is decided from it affects safety.
-type obstacles struct {
-	own *simplelru.LRU[string, obstacle]
+type blockReasons struct {
+	own *simplelru.LRU[string, blockReason]
 	// reported holds what other members have said about their own recovery.
-	reported *simplelru.LRU[memberKey, reportedObstacle]
+	reported *simplelru.LRU[memberKey, reportedBlockReason]
 }
 
-type obstacleCause uint8
+type blockCause uint8
 
 const (
-	causeSilentMember obstacleCause = iota
+	causeSilentMember blockCause = iota
 	causeHomeShard
 )
 
-type obstacle struct {
-	cause  obstacleCause
+type blockReason struct {
+	cause  blockCause
 	silent []*link.Peer
 	// isUrgent is set if a request waited for the survey that silent blocked.
 	isUrgent bool
 }
 
-type reportedObstacle struct {
+type reportedBlockReason struct {
 	description string
 	expiresAt   time.Duration
 }
 
-func newObstacles() (created obstacles) {
+func newBlockReasons() (created blockReasons) {
 	// These fail only for a size below 1.
-	created.own, _ = simplelru.NewLRU[string, obstacle](maxObstacleCount, nil)
-	created.reported, _ = simplelru.NewLRU[memberKey, reportedObstacle](maxObstacleCount, nil)
+	created.own, _ = simplelru.NewLRU[string, blockReason](maxBlockReasonCount, nil)
+	created.reported, _ = simplelru.NewLRU[memberKey, reportedBlockReason](maxBlockReasonCount, nil)
 	return created
 }
 
-func (s *survey) recordObstacle(found obstacle) {
+func (s *survey) recordBlockReason(found blockReason) {
 	if !s.engine.IsIntact(s.key, s.state) {
-		s.obstacles.own.Add(s.key, found)
+		s.blockReasons.own.Add(s.key, found)
 	}
 }
 
-// announceObstacle queries the leader again, if the survey is blocked and so sends nothing else.
-func (s *survey) announceObstacle() {
-	if s.hasAnnouncedObstacle || !s.engine.Catalog().IsRecovering(s.state) || s.describeOwnObstacle(s.key) == "" {
+// announceBlockReason queries the leader again, if the survey is blocked and so sends nothing else.
+func (s *survey) announceBlockReason() {
+	if s.hasAnnouncedBlockReason || !s.engine.Catalog().IsRecovering(s.state) || s.describeOwnBlockReason(s.key) == "" {
 		return
 	}
-	s.hasAnnouncedObstacle = true
+	s.hasAnnouncedBlockReason = true
 	for _, asked := range s.round {
 		if asked.report.GetLeading() {
 			s.sendQuery(asked)
@@ -73,9 +73,9 @@ func (s *survey) announceObstacle() {
 	}
 }
 
-// describeOwnObstacle returns what blocks the recovery of this node's replica of key, or "" if nothing is known to.
-func (r *Recovery) describeOwnObstacle(key string) string {
-	found, _ := r.obstacles.own.Peek(key)
+// describeOwnBlockReason returns what blocks the recovery of this node's replica of key, or "" if nothing is known to.
+func (r *Recovery) describeOwnBlockReason(key string) string {
+	found, _ := r.blockReasons.own.Peek(key)
 	awaited := cmp.Or(r.handler.DescribeUpgradeDelay(key), r.describeUnavailablePeers(found.silent))
 	if running := r.surveys[key]; running != nil && awaited == "" {
 		// A query to a peer whose disk has stalled fails only after queryTimeout.
@@ -116,9 +116,9 @@ func (r *Recovery) describeUnavailablePeers(peers []*link.Peer) string {
 	return strings.Join(descriptions, " and ") + ": start it, or declare it lost with `bivane site remove --lost` or `bivane node remove --lost`"
 }
 
-func (r *Recovery) recordObstacleOfAsker(query *wire.Query) {
+func (r *Recovery) recordBlockReasonOfAsker(query *wire.Query) {
 	if query.Obstacle != "" {
-		r.obstacles.reported.Add(memberKey{query.Key, query.AskerId}, reportedObstacle{query.Obstacle, r.env.Clock.Now() + obstacleLifetime})
+		r.blockReasons.reported.Add(memberKey{query.Key, query.AskerId}, reportedBlockReason{query.Obstacle, r.env.Clock.Now() + blockReasonLifetime})
 	}
 }
 
@@ -131,7 +131,7 @@ func (r *Recovery) DescribeBlockedGroup(key string) *wire.Error {
 	}
 	var description string
 	if !r.engine.IsIntact(key, r.engine.Catalog().FindState(key)) {
-		description = r.describeOwnObstacle(key)
+		description = r.describeOwnBlockReason(key)
 	}
 	if description = cmp.Or(description, r.describeBlockedQuorum(key, replica.Configuration())); description == "" {
 		return nil
@@ -139,11 +139,11 @@ func (r *Recovery) DescribeBlockedGroup(key string) *wire.Error {
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED, "%s", description)
 }
 
-// describeBlockedQuorum returns the obstacle of a voter without which configuration has no quorum, or "".
+// describeBlockedQuorum returns the block reason of a voter without which configuration has no quorum, or "".
 func (r *Recovery) describeBlockedQuorum(key string, configuration *wire.Configuration) (description string) {
 	if location.HasQuorum(configuration, func(voter *wire.Member) bool {
 		peer := r.links.GetPeer(voter.Node)
-		if reported, _ := r.obstacles.reported.Peek(memberKey{key, voter.ReplicaId}); peer.IsRecovering() && r.env.Clock.Now() < reported.expiresAt {
+		if reported, _ := r.blockReasons.reported.Peek(memberKey{key, voter.ReplicaId}); peer.IsRecovering() && r.env.Clock.Now() < reported.expiresAt {
 			description = cmp.Or(description, reported.description)
 			return false
 		}
@@ -157,26 +157,26 @@ func (r *Recovery) describeBlockedQuorum(key string, configuration *wire.Configu
 // IsBlocked reports whether the replica with state is recovering, and waits for a node or a home shard that is unavailable.
 func (r *Recovery) IsBlocked(key string, state *wire.ReplicaState) bool {
 	isAwaited := func(member *wire.Member) bool { return r.isBlocking(r.links.GetPeer(member.Node)) }
-	// A large node remembers the obstacles of only some of its replicas, but the delay of every home shard.
-	return r.engine.Catalog().IsRecovering(state) && (slices.ContainsFunc(state.Record.Configuration.Members, isAwaited) || r.describeOwnObstacle(key) != "" ||
+	// A large node remembers the block reasons of only some of its replicas, but the delay of every home shard.
+	return r.engine.Catalog().IsRecovering(state) && (slices.ContainsFunc(state.Record.Configuration.Members, isAwaited) || r.describeOwnBlockReason(key) != "" ||
 		!location.IsShardKey(key) && r.homeReader.describeDelay(location.HomeShardKey(key)) != nil)
 }
 
 // DescribeProgress returns how many replicas have yet to recover, and what one of them waits for.
 func (r *Recovery) DescribeProgress() *wire.Error {
 	description := fmt.Sprintf("%d replicas have not recovered since the node started", r.engine.Statistics().RecoveringReplicas)
-	// The oldest obstacle is the most likely to last. A survey that has not ended yet has recorded none.
-	oldestKey, _, found := r.obstacles.own.GetOldest()
+	// The oldest block reason is the most likely to last. A survey that has not ended yet has recorded none.
+	oldestKey, _, found := r.blockReasons.own.GetOldest()
 	for found && r.engine.Catalog().FindState(oldestKey) == nil {
 		r.forgetRecovery(oldestKey)
-		oldestKey, _, found = r.obstacles.own.GetOldest()
+		oldestKey, _, found = r.blockReasons.own.GetOldest()
 	}
 	var runningKey string
 	for key := range r.surveys {
 		runningKey = max(runningKey, key)
 	}
-	if obstacle := cmp.Or(r.describeOwnObstacle(oldestKey), r.describeOwnObstacle(runningKey)); obstacle != "" {
-		return wire.NewError(wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED, "%s; %s", description, obstacle)
+	if blockReason := cmp.Or(r.describeOwnBlockReason(oldestKey), r.describeOwnBlockReason(runningKey)); blockReason != "" {
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED, "%s; %s", description, blockReason)
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", description)
 }

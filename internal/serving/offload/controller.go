@@ -1,11 +1,12 @@
-// Package spill decides how much of its new work a node leaves to neighbouring sites.
+// Package offload decides how much of its new work a node leaves to neighbouring sites. The metrics and the wire
+// protocol call that share spilled.
 //
 // The share rises while sessions or documents arrive and the delay of the node's edits stays well above
 // that of its neighbours. It falls slowly afterwards.
 //
 // The comparison keeps a region that is busy as a whole from passing its clients around,
 // which would only add work (I10). journal/decisions/spill.md has the measurements.
-package spill
+package offload
 
 import (
 	"math"
@@ -36,8 +37,8 @@ type Node interface {
 	HasMoveBacklog() bool
 }
 
-// Spiller holds the share of one node.
-type Spiller struct {
+// Controller holds the share of one node.
+type Controller struct {
 	env     *host.Environment
 	overlay *overlay.Overlay
 	timer   *host.Timer
@@ -55,40 +56,40 @@ type Spiller struct {
 	hasNewWork atomic.Bool
 }
 
-// New returns a spiller whose share is 0.
-func New(env *host.Environment, ring *overlay.Overlay, node Node) *Spiller {
-	s := &Spiller{env: env, overlay: ring, node: node, neighbourDelay: admission.MaxDelay}
-	s.timer = env.Clock.NewTimer(s.takeSample)
-	return s
+// New returns a controller whose share is 0.
+func New(env *host.Environment, ring *overlay.Overlay, node Node) *Controller {
+	c := &Controller{env: env, overlay: ring, node: node, neighbourDelay: admission.MaxDelay}
+	c.timer = env.Clock.NewTimer(c.takeSample)
+	return c
 }
 
 // IsSpilled reports whether the client that has drawn the random ticket should use another site. It is
 // safe for concurrent use.
-func (s *Spiller) IsSpilled(ticket uint64) bool {
-	s.NoteNewWork()
-	return ticket%math.MaxUint32 < s.ticketLimit.Load()
+func (c *Controller) IsSpilled(ticket uint64) bool {
+	c.NoteNewWork()
+	return ticket%math.MaxUint32 < c.ticketLimit.Load()
 }
 
-// NoteNewWork makes the spiller watch the node's delay. It is safe for concurrent use.
-func (s *Spiller) NoteNewWork() {
-	if !s.hasNewWork.Load() && !s.hasNewWork.Swap(true) {
-		s.env.Admission.Post(admission.Control, func() { s.timer.RunWithin(sampleInterval) })
+// NoteNewWork makes the controller watch the node's delay. It is safe for concurrent use.
+func (c *Controller) NoteNewWork() {
+	if !c.hasNewWork.Load() && !c.hasNewWork.Swap(true) {
+		c.env.Admission.Post(admission.Control, func() { c.timer.RunWithin(sampleInterval) })
 	}
 }
 
 // GetShare returns the share, from 0 to 1.
-func (s *Spiller) GetShare() float64 { return s.rule.share }
+func (c *Controller) GetShare() float64 { return c.rule.share }
 
 // HandleQuery answers a neighbour's LoadReport with the node's own.
-func (s *Spiller) HandleQuery(from *link.Peer, message *wire.Message) {
-	from.Reply(message, newLoadReport(s.getDelay()))
+func (c *Controller) HandleQuery(from *link.Peer, message *wire.Message) {
+	from.Reply(message, newLoadReport(c.getDelay()))
 }
 
 // getDelay counts a backlog of moves as overload. It shows a storm seconds before edits wait, because the
 // sessions that it brings arrive before their documents.
-func (s *Spiller) getDelay() time.Duration {
-	delay := s.env.Admission.GetDelay(admission.Edit)
-	if s.node.HasMoveBacklog() {
+func (c *Controller) getDelay() time.Duration {
+	delay := c.env.Admission.GetDelay(admission.Edit)
+	if c.node.HasMoveBacklog() {
 		return max(delay, admission.MaxDelay)
 	}
 	return delay
@@ -98,36 +99,36 @@ func newLoadReport(delay time.Duration) *wire.Message {
 	return &wire.Message{Body: &wire.Message_LoadReport{LoadReport: &wire.LoadReport{DelayUs: uint64(delay.Microseconds())}}}
 }
 
-func (s *Spiller) takeSample() {
-	now, delay, previousShare := s.env.Clock.Now(), s.getDelay(), s.rule.share
-	if (delay > targetDelay || previousShare > 0) && now >= s.nextQueryAt {
-		s.nextQueryAt = now + queryInterval
-		s.queryNeighbours(delay)
+func (c *Controller) takeSample() {
+	now, delay, previousShare := c.env.Clock.Now(), c.getDelay(), c.rule.share
+	if (delay > targetDelay || previousShare > 0) && now >= c.nextQueryAt {
+		c.nextQueryAt = now + queryInterval
+		c.queryNeighbours(delay)
 	}
-	workCount := s.node.CountWork()
-	if workCount > s.workCount {
-		s.growthEndsAt = now + time.Second
+	workCount := c.node.CountWork()
+	if workCount > c.workCount {
+		c.growthEndsAt = now + time.Second
 	}
-	s.workCount = workCount
-	if s.rule.recordSample(delay, s.neighbourDelay, now < s.growthEndsAt); s.rule.share != previousShare {
-		s.ticketLimit.Store(uint64(s.rule.share * math.MaxUint32))
-		s.overlay.SetSpillShare(s.rule.share)
+	c.workCount = workCount
+	if c.rule.recordSample(delay, c.neighbourDelay, now < c.growthEndsAt); c.rule.share != previousShare {
+		c.ticketLimit.Store(uint64(c.rule.share * math.MaxUint32))
+		c.overlay.SetSpillShare(c.rule.share)
 	}
-	if s.hasNewWork.Swap(false) || !s.rule.isIdle() {
-		s.timer.Reset(sampleInterval)
+	if c.hasNewWork.Swap(false) || !c.rule.isIdle() {
+		c.timer.Reset(sampleInterval)
 	}
 }
 
 // queryNeighbours asks a random node of each site. One that does not answer counts as overloaded.
-func (s *Spiller) queryNeighbours(delay time.Duration) {
+func (c *Controller) queryNeighbours(delay time.Duration) {
 	var peers []*link.Peer
-	for _, site := range s.overlay.NearestSites() {
-		if len(peers) < neighbourCount && site.CanHost(overlay.Constraints{}) && s.overlay.EstimateRTT(s.overlay.LocalSite(), site) <= maxNeighbourRTT {
-			peers = append(peers, s.overlay.HostPeer(site, s.env.Random.Uint64(), overlay.Constraints{}))
+	for _, site := range c.overlay.NearestSites() {
+		if len(peers) < neighbourCount && site.CanHost(overlay.Constraints{}) && c.overlay.EstimateRTT(c.overlay.LocalSite(), site) <= maxNeighbourRTT {
+			peers = append(peers, c.overlay.HostPeer(site, c.env.Random.Uint64(), overlay.Constraints{}))
 		}
 	}
 	if len(peers) == 0 {
-		s.neighbourDelay = admission.MaxDelay
+		c.neighbourDelay = admission.MaxDelay
 	}
 	var delays []time.Duration
 	for _, peer := range peers {
@@ -138,7 +139,7 @@ func (s *Spiller) queryNeighbours(delay time.Duration) {
 			}
 			if delays = append(delays, reported); len(delays) == len(peers) {
 				slices.Sort(delays)
-				s.neighbourDelay = delays[len(delays)/2]
+				c.neighbourDelay = delays[len(delays)/2]
 			}
 		})
 	}
