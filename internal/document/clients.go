@@ -115,7 +115,7 @@ func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable, isLarge bool) 
 	author := t.findClient(edit.ClientId)
 	isStart, previousBytes := author.appliedClientSeq == 0, author.getPermanentBytes()
 	if edit.ClientSeq != author.appliedClientSeq+1 && (!isStart || !t.canStartAnywhere(author.id)) {
-		panic(fmt.Sprintf("edit %d has client_seq %d, but the last applied one is %d", edit.Seq, edit.ClientSeq, author.appliedClientSeq))
+		panic(fmt.Sprintf("edit %d violates I4: it has client_seq %d, but the last applied one is %d", edit.Seq, edit.ClientSeq, author.appliedClientSeq))
 	}
 	if author.acceptedCount == 0 {
 		t.recordAccepted(author, edit, isLarge)

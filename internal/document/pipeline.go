@@ -1,6 +1,7 @@
 package document
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -139,10 +140,13 @@ func (s *Split) Flush() {
 	}
 }
 
-// markApplied returns the batch at a log index and counts it as applied, or returns nil if this owner did not propose it.
-func (p *pipeline) markApplied(index uint64) *batch {
-	if p == nil || p.appliedCount == p.proposedCount || p.batches[p.appliedCount].index != index {
+// markApplied returns the batch of a committed entry and counts it as applied, or returns nil if this owner did not propose it.
+func (p *pipeline) markApplied(entry *wire.Entry) *batch {
+	if p == nil || p.appliedCount == p.proposedCount || p.batches[p.appliedCount].index != entry.Index {
 		return nil
+	}
+	if entry.Term != p.epoch.Epoch {
+		panic(fmt.Sprintf("the owner of epoch %d violates I2: it would acknowledge its proposal at index %d, where term %d has committed", p.epoch.Epoch, entry.Index, entry.Term))
 	}
 	p.appliedCount++
 	return p.batches[p.appliedCount-1]

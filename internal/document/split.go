@@ -98,7 +98,7 @@ func (s *Split) SizeBytes() uint64 {
 
 // Apply implements replication.StateMachine.
 func (s *Split) Apply(entry *wire.Entry) {
-	own := s.pipeline.markApplied(entry.Index)
+	own := s.pipeline.markApplied(entry)
 	if own == nil {
 		command := wire.DocumentCommandFromVTPool()
 		disk.DecodeInto(command, entry.Data)
@@ -118,7 +118,7 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 		s.applyRestore(entry, command)
 	}
 	if command.PreviousSeq != s.state.Seq {
-		panic(fmt.Sprintf("log entry %d follows seq %d, but the last applied seq is %d", entry.Index, command.PreviousSeq, s.state.Seq))
+		panic(fmt.Sprintf("log entry %d violates I3: it follows seq %d, but the last applied seq is %d", entry.Index, command.PreviousSeq, s.state.Seq))
 	}
 	if command.FenceCounts != nil {
 		s.state.FenceCounts = command.FenceCounts.CloneVT()
