@@ -2,7 +2,7 @@ TOOLS := $(CURDIR)/bin/tools
 NODE_MODULES := node_modules/.package-lock.json
 APT_GET := $(if $(filter 0,$(shell id -u)),,sudo) apt-get
 
-.PHONY: build release test test-go lint-go generate web lint-web test-web test-model chromium test-alerts
+.PHONY: build release check check-go test test-go lint-go generate web lint-web test-web test-model chromium test-alerts
 
 build:
 	go build -o bin/ ./cmd/...
@@ -22,6 +22,19 @@ test: lint-go lint-web test-go test-web test-model test-alerts
 
 # These packages start clusters of real processes, so each runs without competition for the CPU.
 CLUSTER_PACKAGES := $(addprefix github.com/bivane/fabric/,cmd/bivane-bench internal/gateway/endtoend test/audit test/cluster)
+
+# The tests of these packages simulate whole clusters or wait for real timeouts.
+SLOW_PACKAGES := $(addprefix github.com/bivane/fabric/internal/,gateway/yjs harness/bench/runner harness/simulation \
+	network/overlay node/fabric placement storage)
+
+# The linters and the quick tests, to run before each commit.
+check:
+	$(MAKE) --jobs --output-sync lint-go lint-web check-go
+
+# A few seeds of the simulator stand in for the slow packages.
+check-go:
+	go test $$(go list ./... | grep -vxF $(addprefix -e ,$(CLUSTER_PACKAGES) $(SLOW_PACKAGES)))
+	go run ./cmd/bivane-bench simulate --seed 1 --runs 20
 
 test-go:
 	go test -timeout 60m $$(go list ./... | grep -vxF $(addprefix -e ,$(CLUSTER_PACKAGES)))
