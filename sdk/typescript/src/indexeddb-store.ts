@@ -179,7 +179,7 @@ export class IndexedDbEditStore implements EditStore {
     if (this.database) return this.database;
     const discardDatabase = () => (this.database = undefined);
     const database = openDB<Schema>(this.name, SCHEMA_VERSION, {
-      upgrade: (created) => this.restoreBatches(created.createObjectStore("edits")),
+      upgrade: (created) => created.createObjectStore("edits"),
       // The application is deleting the database, for example at sign-out.
       blocking: (_version, _nextVersion, event) => {
         (event.target as IDBDatabase).close();
@@ -190,7 +190,7 @@ export class IndexedDbEditStore implements EditStore {
         discardDatabase();
         if ([...this.heldBatches.values()].flat().length > 0) this.openDatabase().catch(() => {});
       },
-    });
+    }).then((opened) => this.restoreBatches(opened));
     database.catch(discardDatabase);
     return (this.database = database);
   }
@@ -302,13 +302,25 @@ export class IndexedDbEditStore implements EditStore {
     }
   }
 
-  /** Stores the edits of the open queues again in a new database, because later ones could never be applied without them. */
-  private restoreBatches(
-    store: IDBPObjectStore<Schema, ArrayLike<"edits">, "edits", "versionchange">,
-  ): void {
-    for (const [key, batches] of this.heldBatches) {
-      // A failure aborts the transaction, and with it the opening.
-      for (const batch of batches) store.put(batch, [key, batch.at(-1)!.clientSeq]).catch(() => {});
+  /**
+   * Stores the batches of the open queues that the newly opened `database` lacks, because later ones could never be
+   * applied without them. After the site's data was cleared, another tab may have been the one to create it.
+   */
+  private async restoreBatches(database: IDBPDatabase<Schema>): Promise<IDBPDatabase<Schema>> {
+    const records = [...this.heldBatches].flatMap(([key, batches]) =>
+      batches.map((batch): [BatchKey, Batch] => [[key, batch.at(-1)!.clientSeq], batch]),
+    );
+    if (records.length === 0) return database;
+    try {
+      const { store, done } = database.transaction("edits", "readwrite", { durability: "strict" });
+      const writes = records.map(async ([key, batch]) => {
+        if ((await store.count(key)) === 0) await store.put(batch, key);
+      });
+      await Promise.all([...writes, done]);
+      return database;
+    } catch (error) {
+      database.close();
+      throw error;
     }
   }
 

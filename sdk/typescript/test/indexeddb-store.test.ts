@@ -258,3 +258,20 @@ test("pending edits are stored again after the site's data is cleared", async ()
   await connectPage(await openPage());
   await expect.poll(() => readTexts().catch(() => [])).toEqual(["first", "second"]);
 });
+
+test("every tab stores its pending edits again after the site's data is cleared", async () => {
+  const pages = [await openPage(), await openPage()];
+  const documentIds = [getDocumentId(), `${getDocumentId()}/other`];
+  for (const [index, page] of pages.entries())
+    await openSession(page, ["first"], documentIds[index]);
+  await expect.poll(() => countBatches(pages[0]!)).toBe(2);
+  const debugSession = await pages[0]!.context().newCDPSession(pages[0]!);
+  const { origin } = new URL(pages[0]!.url());
+  await debugSession.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
+  for (const page of pages)
+    await page.evaluate(() => window.session.submit(new TextEncoder().encode("second")));
+  await expect.poll(() => countBatches(pages[0]!)).toBe(4);
+  for (const page of pages) await page.close();
+  await connectPage(await openPage());
+  for (const id of documentIds) await expect.poll(() => readTexts(id)).toEqual(["first", "second"]);
+});
