@@ -27,3 +27,11 @@ The seeded test of subdocuments now also fails the store's writes and changes th
 
 A queue must never have a later edit without the earlier ones. The IndexedDB store therefore keeps references to the batches of its open queues, and writes them in the transaction that creates a new database.
 A connection that has ended without an event is found by the `InvalidStateError` of the next transaction.
+
+## What an independent test found
+
+| fault | cause | fix |
+|---|---|---|
+| With two tabs, clearing the site's data lost one tab's earlier edits and kept its later ones | Only the tab that creates the database gets the upgrade transaction | Every opening writes the held batches that the database lacks, before any other operation |
+| An unloaded subdocument counted as saved while the store could not be read | A failed claim looked like an empty store | The client remembers the queues that it has released with edits, and repeats a failed claim while there is one. Repeating every failed claim would leave `isSaved` false for ever where IndexedDB never works |
+| The documented sign-out neither exported nor discarded what was typed after `permission_denied` | An ended provider writes to a new queue, which only its own `destroy()` released | The client's `close()` releases it too, and a closed client starts no queue |

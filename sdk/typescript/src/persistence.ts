@@ -5,7 +5,6 @@ import type { PendingEdit } from "./outbox.ts";
 import type { Opened } from "./protocol.ts";
 import { QueueWriter } from "./queue-writer.ts";
 import {
-  deleteClaimedEdits,
   FIRST_RETRY_INTERVAL_MS,
   getNextRetryIntervalMs,
   type StoredEdits,
@@ -49,6 +48,8 @@ export class Persistence {
     readonly name: QueueName,
     metadata: QueueMetadata,
     private readonly listener: PersistenceListener,
+    /** Aborts when the client closes. */
+    private readonly closeSignal: AbortSignal,
   ) {
     this.writer = new QueueWriter(metadata, {
       createQueue: () => storedEdits.createQueue(name),
@@ -84,8 +85,15 @@ export class Persistence {
     return this.writer.isWritingKnownSeq;
   }
 
-  /** Stores `edit`. After close, it starts a new queue, which the next close releases. */
+  /**
+   * Stores `edit`. After close, it starts a new queue, which the next close or that of the client releases. A closed
+   * client starts none, because the application may have discarded its stored edits.
+   */
   recordEdit(edit: PendingEdit): void {
+    if (this.controller.signal.aborted) {
+      if (this.closeSignal.aborted) return;
+      this.closeSignal.addEventListener("abort", this.releaseQueue);
+    }
     this.writer.recordEdit(edit);
   }
 
@@ -113,20 +121,39 @@ export class Persistence {
   /** Releases the queues. */
   close(reason: BivaneError): void {
     this.controller.abort(reason);
-    void this.storedEdits.runInOrder(this.name.documentId, () => this.writer.releaseQueue());
+    this.releaseQueue();
   }
 
-  private async claimQueues(claim: object, signal: AbortSignal): Promise<ClaimedQueue[]> {
+  private readonly releaseQueue = (): void => {
+    const { storedEdits, name, writer } = this;
+    this.closeSignal.removeEventListener("abort", this.releaseQueue);
+    void storedEdits.runInOrder(name.documentId, async () => {
+      await writer.releaseQueue();
+      if (writer.hasStoredEdits) storedEdits.recordRelease(name);
+    });
+  };
+
+  private async claimQueues(
+    claim: object,
+    signal: AbortSignal,
+    retryIntervalMs: number,
+  ): Promise<ClaimedQueue[]> {
     const timer = setTimeout(() => {
       this.reportFailure(`claimQueues has no result after ${CLAIM_TIMEOUT_MS} ms`);
       this.stopBlocking(claim);
     }, CLAIM_TIMEOUT_MS);
     const cancelTimer = () => clearTimeout(timer);
     signal.addEventListener("abort", cancelTimer);
-    try {
-      return await this.storedEdits.claimQueues(this.name.documentId, signal, this.reportFailure);
-    } catch (cause) {
+    const handleFailure = (cause: unknown) => {
+      // A store that has never worked has nothing to wait for.
+      if (this.storedEdits.hasReleasedQueues(this.name.documentId))
+        void this.repeatClaim(signal, retryIntervalMs);
       this.reportFailure(cause);
+    };
+    try {
+      return await this.storedEdits.claimQueues(this.name.documentId, signal, handleFailure);
+    } catch (cause) {
+      handleFailure(cause);
       return [];
     } finally {
       cancelTimer();
@@ -134,18 +161,33 @@ export class Persistence {
     }
   }
 
-  private async restoreQueues(signal: AbortSignal): Promise<void> {
+  /** Keeps `isRestoring` true until the claim that follows `intervalMs`. */
+  private async repeatClaim(signal: AbortSignal, intervalMs: number): Promise<void> {
+    const claim = {};
+    this.restoringClaims.add(claim);
+    await sleep(intervalMs, signal).catch(() => {});
+    if (signal.aborted) return;
+    void this.restoreQueues(signal, getNextRetryIntervalMs(intervalMs));
+    this.restoringClaims.delete(claim);
+  }
+
+  private async restoreQueues(
+    signal: AbortSignal,
+    retryIntervalMs = FIRST_RETRY_INTERVAL_MS,
+  ): Promise<void> {
     const claim = {};
     this.blockingClaims.add(claim);
     this.restoringClaims.add(claim);
     const takenQueues = new Set<string>();
-    const claimedQueues = (await this.claimQueues(claim, signal)).filter((claimed) => {
-      const key = `${claimed.edits.at(-1)?.clientSeq}/${claimed.clientId}`;
-      const isOwn = canSendEdits(this.writer.metadata.subject!, claimed.metadata?.subject);
-      if (isOwn && !this.takenQueues.has(key)) return takenQueues.add(key);
-      claimed.queue.release();
-      return false;
-    });
+    const claimedQueues = (await this.claimQueues(claim, signal, retryIntervalMs)).filter(
+      (claimed) => {
+        const key = `${claimed.edits.at(-1)?.clientSeq}/${claimed.clientId}`;
+        const isOwn = canSendEdits(this.writer.metadata.subject!, claimed.metadata?.subject);
+        if (isOwn && !this.takenQueues.has(key)) return takenQueues.add(key);
+        claimed.queue.release();
+        return false;
+      },
+    );
     for (const key of takenQueues) this.takenQueues.add(key);
     try {
       signal.throwIfAborted();
@@ -216,7 +258,8 @@ export class Persistence {
 
   private deleteQueue(claimed: ClaimedQueue, signal: AbortSignal): void {
     // A closed session has released the queue.
-    if (!signal.aborted) deleteClaimedEdits(claimed).catch(this.reportFailure);
+    if (signal.aborted) return;
+    this.storedEdits.deleteClaimedEdits(this.name.documentId, claimed).catch(this.reportFailure);
   }
 
   private stopBlocking(claim: object): void {

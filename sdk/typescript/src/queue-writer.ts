@@ -22,6 +22,8 @@ export class QueueWriter {
   private unwrittenEdits: PendingEdit[] = [];
   /** Set while edits up to it have acks and may still be stored. */
   private acknowledgedClientSeq?: number;
+  /** The store has the edits up to it, and the last has no ack. */
+  private storedClientSeq?: number;
   private writtenMetadata: QueueMetadata;
   /** Each failure halves it, because the first edits of a batch may fit the quota. */
   private maxBatchLength = Infinity;
@@ -43,6 +45,11 @@ export class QueueWriter {
   /** A write is running, and the store does not have `metadata.knownSeq` yet. */
   get isWritingKnownSeq(): boolean {
     return this.writes !== undefined && this.writtenMetadata.knownSeq === undefined;
+  }
+
+  /** The store has confirmed the write of an edit that has no ack. */
+  get hasStoredEdits(): boolean {
+    return this.storedClientSeq !== undefined;
   }
 
   /** Stores `edit`. After releaseQueue, it starts a new queue. */
@@ -99,8 +106,10 @@ export class QueueWriter {
     queue.guardEdits?.(this.unwrittenEdits, metadata);
     if (this.writes) return;
     this.acknowledgedClientSeq = undefined;
-    if (acknowledgedClientSeq)
+    if (acknowledgedClientSeq) {
       queue.deleteEdits(acknowledgedClientSeq).catch(this.listener.reportFailure);
+      if (acknowledgedClientSeq >= (this.storedClientSeq ?? 0)) this.storedClientSeq = undefined;
+    }
     const isWritten = this.unwrittenEdits.length === 0 && this.writtenMetadata === metadata;
     if (isWritten || this.retryTimer) return;
     this.writes = this.writeBatch(queue).then(() => {
@@ -116,6 +125,7 @@ export class QueueWriter {
     try {
       await (lastEdit ? queue.addEdits(edits, metadata) : queue.setMetadata?.(metadata));
       if (lastEdit) this.dropEdits(lastEdit.clientSeq);
+      this.storedClientSeq = lastEdit?.clientSeq ?? this.storedClientSeq;
       this.writtenMetadata = metadata;
       this.maxBatchLength = Infinity;
       this.isFailureReported = false;

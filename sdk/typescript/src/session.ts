@@ -4,7 +4,7 @@ import { BivaneError, markOutcomeUnknown } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
 import { Outbox, type Ack, type OutboxListener, type PendingEdit } from "./outbox.ts";
 import { isPageHidden, watchVisibility } from "./page.ts";
-import { Persistence } from "./persistence.ts";
+import { Persistence, type PersistenceListener } from "./persistence.ts";
 import { PresenceSender } from "./presence-sender.ts";
 import type * as protocol from "./protocol.ts";
 import { SessionStream } from "./session-stream.ts";
@@ -233,7 +233,7 @@ export class Session extends StateEmitter<SessionEvents> {
       ownsClientSeqs,
     };
     if (source) metadata.adoptedClientIds = [];
-    return new Persistence(storedEdits, { documentId, clientId }, metadata, {
+    const listener: PersistenceListener = {
       handleRestored: (restored, restoredMetadata) => {
         this.emit("restore", restored);
         return source?.adoptEdits(restored, restoredMetadata);
@@ -246,7 +246,9 @@ export class Session extends StateEmitter<SessionEvents> {
           source?.handleStoreRead?.();
       },
       handleWarning: (error) => this.emit("warning", error),
-    });
+    };
+    const { closeSignal } = this.context.connector;
+    return new Persistence(storedEdits, { documentId, clientId }, metadata, listener, closeSignal);
   }
 
   private getExpectation(): Expectation {

@@ -59,6 +59,8 @@ export class StoredEdits {
    * submits them again itself, which would apply them twice.
    */
   private readonly memory = new MemoryEditStore();
+  /** By document ID, the client IDs of the queues that this client's sessions have left in the store, until they are saved. */
+  private readonly releasedClientIds = new Map<string, Set<string>>();
 
   constructor(
     private readonly store: EditStore | null,
@@ -80,6 +82,23 @@ export class StoredEdits {
     const queue = this.memory.createQueue(name.documentId, name.clientId);
     void queue.addEdits(edits, metadata);
     queue.release();
+  }
+
+  /** Takes note that a session has released its queue with edits in it. */
+  recordRelease({ documentId, clientId }: QueueName): void {
+    const clientIds = this.releasedClientIds.get(documentId) ?? new Set();
+    this.releasedClientIds.set(documentId, clientIds.add(clientId));
+  }
+
+  /** Reports whether the store is known to have unsaved edits of `documentId`, even if it cannot be read. */
+  hasReleasedQueues(documentId: string): boolean {
+    return this.releasedClientIds.has(documentId);
+  }
+
+  /** Deletes the saved edits of `claimed`. It keeps later ones, because an unloading page's copies reach other tabs late. */
+  deleteClaimedEdits(documentId: string, { queue, clientId, edits }: ClaimedQueue): Promise<void> {
+    this.forgetReleases(documentId, (releasedId) => releasedId === clientId);
+    return queue.deleteEdits(edits.at(-1)?.clientSeq ?? 0);
   }
 
   /** Sends stored edits until `signal` aborts. Call it for each connection. */
@@ -168,7 +187,9 @@ export class StoredEdits {
         );
         continue;
       }
-      deleteClaimedEdits(claimed).catch((cause) => reportWarning(createStoreError(cause)));
+      this.deleteClaimedEdits(documentId, claimed).catch((cause) =>
+        reportWarning(createStoreError(cause)),
+      );
       options.handleResult(claimed);
     }
   }
@@ -202,7 +223,22 @@ export class StoredEdits {
     reportFailure: ReportFailure,
   ): Promise<ClaimedQueue[]> {
     const stored = await this.store?.claimQueues(documentId).catch(reportFailure);
-    return [...(stored ?? []), ...(await this.memory.claimQueues(documentId))];
+    const claimedQueues = [...(stored ?? []), ...(await this.memory.claimQueues(documentId))];
+    // Another tab may have sent or discarded a queue.
+    if (stored || !this.store)
+      this.forgetReleases(
+        documentId,
+        (id) => !claimedQueues.some(({ clientId }) => clientId === id),
+      );
+    return claimedQueues;
+  }
+
+  private forgetReleases(documentId: string, isGone: (clientId: string) => boolean): void {
+    const clientIds = [...(this.releasedClientIds.get(documentId) ?? [])].filter(
+      (id) => !isGone(id),
+    );
+    if (clientIds.length > 0) this.releasedClientIds.set(documentId, new Set(clientIds));
+    else this.releasedClientIds.delete(documentId);
   }
 
   private async listAllQueues(reportFailure: ReportFailure): Promise<QueueName[]> {
@@ -314,9 +350,4 @@ export class StoredEdits {
     }
     return session.historyId;
   }
-}
-
-/** Keeps the edits after those of the claim, because an unloading page's copies reach other tabs late. */
-export function deleteClaimedEdits({ queue, edits }: ClaimedQueue): Promise<void> {
-  return queue.deleteEdits(edits.at(-1)?.clientSeq ?? 0);
 }

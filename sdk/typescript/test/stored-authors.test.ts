@@ -210,3 +210,23 @@ test("a stored edit continues its session's alias", async () => {
   const texts = (await readEdits()).map(({ text }) => text);
   expect(texts).toEqual(["taken", "online", "offline", "later"]);
 });
+
+test("a sign-out exports and discards what the user typed after losing access", async () => {
+  const page = await openPage();
+  await signIn(page, "bob");
+  await page.evaluate((id) => app.openDocument(id), getDocumentId());
+  await expect
+    .poll(() => page.evaluate(() => app.provider.state.error?.code))
+    .toBe("permission_denied");
+  await page.evaluate(() => app.text.insert(0, "refused"));
+  await expect.poll(() => countBatches(page)).toBe(1);
+  const exportedCount = await page.evaluate(async () => {
+    app.client.close();
+    app.text.insert(0, "after the sign-out");
+    const exported = await app.client.exportStoredEdits();
+    await app.client.discardStoredEdits();
+    return exported.length;
+  });
+  expect(exportedCount).toBeGreaterThan(0);
+  expect(await countBatches(page)).toBe(0);
+});

@@ -1,5 +1,5 @@
 /** Changes that Yjs reports late or never: in listeners, and in subdocuments that are unloaded. */
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import * as Y from "yjs";
 import { Deferred } from "../src/async.ts";
 import { BivaneError, type ClientOptions } from "../src/index.ts";
@@ -337,4 +337,43 @@ test("a moved subdocument stores its edits with the earlier instance's author", 
   doc.getMap("children").delete("child");
   moved.getText().insert(0, "typed");
   expect(await storedSubject.promise).toBe("first");
+});
+
+test.each(["unloaded", "reloaded"])(
+  "the stored edit of a subdocument that was %s is unsaved while the store cannot be read",
+  async (mode) => {
+    const store = new MemoryEditStore();
+    const { client, doc, provider } = await openParent(() => "", store);
+    const child = addChild(doc);
+    await provider.waitSynced();
+    await provider.waitSaved();
+    client.setSites([]);
+    child.getText().insert(0, "draft");
+    const claimQueues = vi.spyOn(store, "claimQueues").mockRejectedValue(new Error("injected"));
+    child.destroy();
+    if (mode === "reloaded") getChild(doc).load();
+    client.setSites(selectSite(getCluster()));
+    await provider.waitSynced();
+    await expect.poll(() => claimQueues.mock.settledResults).not.toEqual([]);
+    expect(provider.state.isSaved).toBe(false);
+
+    claimQueues.mockRestore();
+    await provider.waitSaved();
+    expect(await readChildText()).toBe("draft");
+    if (mode === "reloaded") expect(getChild(doc).getText().toJSON()).toBe("draft");
+  },
+);
+
+test("an unloaded subdocument is saved although the store never works", async () => {
+  const store = new MemoryEditStore();
+  const fail = () => Promise.reject(new Error("injected"));
+  store.claimQueues = fail;
+  store.createQueue = () => ({ addEdits: fail, deleteEdits: fail, release() {} });
+  const { client, doc, provider } = await openParent(() => "", store);
+  client.setSites([]);
+  addChild(doc).getText().insert(0, "draft");
+  getChild(doc).destroy();
+  client.setSites(selectSite(getCluster()));
+  await provider.waitSaved();
+  expect(await readChildText()).toBe("draft");
 });
