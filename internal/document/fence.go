@@ -63,6 +63,7 @@ func (s *Split) ExecuteFenced(attempt Attempt) {
 	switch {
 	case isCountedMove && attempt.HasArrived:
 		// The answer changes nothing, so any count will do, and concurrent moves to one site all succeed.
+		s.getPipeline() // A new owner has none yet, which executeAfterFence would take for the end of its ownership.
 		s.executeAfterFence(attempt, raiseMoves, false)
 	case s.refuseIfFenced(attempt):
 	case request.GetAppend() != nil:
