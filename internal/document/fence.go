@@ -72,11 +72,13 @@ func (s *Split) ExecuteFenced(attempt Attempt) {
 		attempt.Execute(request, attempt.Reply)
 	case isCountedMove:
 		attempt.Execute(request, func(response *wire.Response) {
-			// If the attempt is fenced by now, so are the earlier ones.
-			if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_MOVE_REFUSED && (s.pipeline == nil || !s.IsFenced(request)) {
-				s.executeAfterFence(attempt, raiseMoves, true)
-			} else {
+			switch {
+			case response.Error.GetCode() != wire.ErrorCode_ERROR_CODE_MOVE_REFUSED:
 				attempt.Reply(response)
+			case s.pipeline != nil && s.refuseIfFenced(attempt):
+				// Another attempt of this move may have raised the count, and still runs under it.
+			default:
+				s.executeAfterFence(attempt, raiseMoves, true)
 			}
 		})
 	default:

@@ -121,6 +121,9 @@ func TestNodeWithoutKeysRequiresItsCookieOnlyToChangeState(t *testing.T) {
 	}
 	d.waitUntilWritable(0)
 	adminURL := "--admin-url=http://" + d.getAddress(0, adminPort)
+	waitUntil(t, func(t *assert.CollectT) {
+		assert.Equal(t, http.StatusOK, d.getStatus(http.MethodGet, "http://"+d.getAddress(0, adminPort)+admin.PathReady, ""))
+	})
 	requireSuccess(t, d.directory, "node", "drain", "--cancel", "node-1", adminURL)
 	information, err := os.Stat(d.getPath("data-0/" + admin.CookieFileName))
 	require.NoError(t, err)

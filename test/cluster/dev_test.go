@@ -89,7 +89,7 @@ func TestDevRestartsWithoutARemovedSite(t *testing.T) {
 	world, nodes := startDev(t, directory, "--sites=4")
 	notes.appendEdit(t, nodes["london"].ClientURL)
 	require.NoError(t, syscall.Kill(nodes["paris"].PID, syscall.SIGKILL))
-	retryRequest(t, http.MethodPost, nodes["london"].AdminURL+"/v1/remove", `{"site": "paris", "mode": "forced"}`, nil)
+	requireSuccess(t, "", "site", "remove", "--lost", "--force", "paris", "--admin-url", nodes["london"].AdminURL)
 	waitUntil(t, func(c *assert.CollectT) { assert.NotContains(c, listDemoSites(t, directory), "paris") })
 	require.Zero(t, world.stop(os.Interrupt))
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bivane/fabric/internal/harness/launcher"
 	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
+	"github.com/bivane/fabric/internal/node/admin"
 )
 
 func TestDrainAndRemoveKeepEveryEdit(t *testing.T) {
@@ -62,7 +63,11 @@ func TestAdminPort(t *testing.T) {
 			`{"site": "a", "lost": true}`:    "unknown field",
 			`{"site": "a", "mode": "quick"}`: "expected one of",
 		} {
-			require.ErrorContains(t, sendRequest(t.Context(), http.MethodPost, adminURL+"/v1/remove", body, nil), expected)
+			var encoded any
+			if body != "" {
+				encoded = json.RawMessage(body)
+			}
+			require.ErrorContains(t, admin.Client{URL: adminURL}.Call(t.Context(), http.MethodPost, admin.PathRemove, encoded, nil), expected)
 		}
 	})
 

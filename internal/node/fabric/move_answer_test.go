@@ -141,6 +141,23 @@ func TestConcurrentMovesToDifferentSitesAllSucceed(t *testing.T) {
 	require.LessOrEqual(t, c.runConcurrentMoves(siteIndexes), len(siteIndexes))
 }
 
+// The attempt that raises the count runs again, so a refusal of the other one would not be final.
+func TestOnlyOneOfTwoConcurrentAttemptsOfAMoveIsRefused(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	gateway := c.getSiteNodes(0)[0]
+	var codes []wire.ErrorCode
+	gateway.Do(func() {
+		for range 2 {
+			getFabric(gateway).Service().Submit(documentID, newFencedMove(99, 0, true), func(response *wire.Response) {
+				codes = append(codes, response.Error.GetCode())
+			})
+		}
+	})
+	c.RunFor(10 * time.Second)
+	require.ElementsMatch(t, []wire.ErrorCode{wire.ErrorCode_ERROR_CODE_MOVE_REFUSED, wire.ErrorCode_ERROR_CODE_FENCED}, codes)
+}
+
 func TestMoveFencesNoSnapshot(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "first")

@@ -78,6 +78,8 @@ func (n *Node) callAdmin(method, path, requestBody string) ([]byte, error) {
 	}
 	if n.adminToken != "" {
 		request.Header.Set("Authorization", "Bearer "+n.adminToken)
+	} else if cookie, err := os.ReadFile(filepath.Join(n.DataDirectory, "ADMIN_COOKIE")); err == nil {
+		request.Header.Set("Authorization", "Bearer "+string(cookie))
 	}
 	reply, err := adminClient.Do(request)
 	if err != nil {
