@@ -25,6 +25,7 @@ Take away the reason for ordering. A revival is *complete* once every node has c
 |---|---|---|
 | A void disk may take new replicas, and a history with the current lineage is exempt from the void rule | A document is created on a void disk, another revival follows, and the disk does not claim it. 8 steps | A void disk takes no replica until it has compared. That also removed an input of the function |
 | Only a regained group waits for the completion before it recovers, as in 0.3.0 | The survivor lists a history that a missed revival or restore has replaced. Its old disks recover beside the cut-off successor | No recovery reads an incomplete shard. I saw this while writing the model, and kept it as an ablation |
+| A claim whose lineage is not comparable with the registered one is always refused | With three revivals and a fork, a disk of the superseded branch publishes the deletion of a lost history, which then excludes its serving restore. 16 steps, found by `-long` | A claim that names the registered history as replaced wins in that case |
 
 Numbered revivals give two owners after a fork: both branches issue the same generation of one group.
 

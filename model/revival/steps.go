@@ -269,7 +269,8 @@ func (t *transition) forkShard(*node) bool {
 	for index := range t.nodes {
 		t.nodes[index].reportedNumber = t.nodes[index].mounted.reportedNumber
 	}
-	// The operator has returned the whole cluster to an earlier time.
+	// The operator has returned the whole cluster to an earlier time, at which the previous revival may not have been complete.
+	t.isDeletionFinal = false
 	t.visitReplicas(func(_ *disk, held *replica) { held.isAbandoned = false })
 	return t.reviveShard(t.oldSurvivor, t.oldRevivalNumber)
 }

@@ -142,7 +142,8 @@ func AdmitsClaim(claim, registered *wire.Record, isRegained bool) bool {
 	case known.Deleted && claimed.Deleted && IsSameHistory(claimed, known):
 		return IsNewer(claim, registered)
 	case !claimedLineage.Includes(knownLineage):
-		return false
+		// After two revivals that did not know of each other, a disk of the superseded one may have published a deletion of the lost history.
+		return !knownLineage.Includes(claimedLineage) && hasReplacedHistory(claimed, known)
 	case IsSameHistory(claimed, known):
 		return IsNewer(claim, registered)
 	case hasReplacedHistory(claimed, known) || claimedLineage.IsAfter(knownLineage):

@@ -103,7 +103,8 @@ func TestAdmitsClaimOverItsWholeInput(t *testing.T) {
 					continue
 				}
 				require.False(t, AdmitsClaim(registered, claim, isRegained), "%v and %v replace each other", claim, registered)
-				require.True(t, GetLineage(claimed).Includes(GetLineage(known)), "%v, %v", claim, registered)
+				require.True(t, GetLineage(claimed).Includes(GetLineage(known)) ||
+					!GetLineage(known).IsAfter(GetLineage(claimed)) && hasReplacedHistory(claimed, known), "%v, %v", claim, registered)
 			}
 		}
 	}
@@ -129,4 +130,11 @@ func TestLegacyRestoreDoesNotReplaceAnotherDocument(t *testing.T) {
 	for _, isRegained := range []bool{false, true} {
 		require.False(t, AdmitsClaim(newLegacyRestoredRecord(2, newCreatedRecord(1)), newCreatedRecord(3), isRegained))
 	}
+}
+
+func TestRestoreReplacesATombstoneFromARevivalOfWhichItDidNotKnow(t *testing.T) {
+	lost := newCreatedRecord(1)
+	tombstone, restored := NewTombstone(lost, 0), NewReplacement(2, []*wire.Member{{}}, lost, 1000)
+	tombstone.Configuration.Lineage, restored.Configuration.Lineage = Lineage{7}, Lineage{8}
+	require.True(t, AdmitsClaim(restored, tombstone, false))
 }
