@@ -88,11 +88,13 @@ func (e *eraser) checkResponse(documentID string, response *wire.Response, deadl
 	}()
 	select {
 	case result := <-results:
-		return result
+		if result.Error == nil || ctx.Err() == nil {
+			return result
+		}
 	case <-ctx.Done():
-		e.handler.merger.retainDocument(getMergeKey(documentID, response.Page), slowMergeLifetime)
-		return wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document is still being checked for deleted content")
 	}
+	e.handler.merger.retainDocument(getMergeKey(documentID, response.Page), slowMergeLifetime)
+	return wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document is still being checked for deleted content")
 }
 
 // checkPage returns the replacement of head, or nil if its reader may have the stored edits. editor is nil unless that is an editor.
