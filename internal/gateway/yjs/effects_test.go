@@ -92,7 +92,8 @@ func TestReaderGetsNoContentThatIsDeletedWithoutADeletion(t *testing.T) {
 			}
 			f.postEdits(edits[1])
 			f.service.AddFlags(documentID, wire.FlagYjs)
-			f.sendRequest(http.MethodGet, "/v1/docs/notes", nil, http.StatusOK)
+			require.NotContains(t, f.readServedText(), "secret")
+			f.waitForSnapshot(2)
 			require.NotContains(t, f.readStoredText(), "secret")
 		})
 	}
