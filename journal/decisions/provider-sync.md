@@ -31,6 +31,22 @@ Its own large edits come back without data, so an acknowledged insertion joins t
 The provider was expected to need no change to its conflict check. But it recognised its own edits by their client ID, and skipped their values because an application may have modified the objects since.
 A difference names no author. The check now also accepts the value as the provider's queue has encoded it.
 
+## Measurements
+
+A map of 300,000 values (20 MB) has a connected writer, and a provider misses three small edits. Three nodes and the client shared three cores of a machine with a load average above 70,
+so only large differences count. The ranges are of four alternating runs with the same library.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Reconnect after a compaction | 4.0 to 4.7 s, 20 MB | 0.2 to 0.8 s, under 500 bytes |
+| Reconnect without one | 25 to 57 ms | 152 to 649 ms |
+| First open | 3.3 to 5.4 s | 1.9 to 5.9 s |
+| 100 opens of 258 KB at once | 3.5 to 5.6 s | 1.6 to 5.3 s |
+| Headers of a read while a job writes and no editor is connected, five reads of one run | 1.1 to 1.2 s | 0.5 to 0.7 s |
+| The same read with its compressed body, 20 reads | 3.9 to 15 s | 3.4 to 18 s |
+
+The sites were near each other, so neither release reached the deadline of a read. Only the test has that case.
+
 ## Costs
 
 - A provider that has missed any edit makes its node decode the whole document, and waits for one more read. Readers that overlap share that work. One that has missed nothing costs nothing, and neither does the first open of a compacted document.
@@ -38,3 +54,4 @@ A difference names no author. The check now also accepts the value as the provid
 - Edits after the snapshot were pages of 1 MiB, of which an interrupted download kept the complete ones. They are now in the snapshot's message.
 - A plain session that continues after a seq, and has missed edits from before the last period without an editor, costs one merge for each version and node.
 - The subscription reads the pages that the merge has replaced once more, usually from the cache.
+- A node whose memory budget cannot hold the decoded document refuses a provider with `overloaded`, as it does a y-websocket client, unless the document is compacted. 0.3.0 served it beside a connected editor.
