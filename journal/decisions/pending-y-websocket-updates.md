@@ -33,6 +33,10 @@ A connection that ends hands what is left to `pending.Queue`, as one immutable e
 | Park all held updates of a connection as one | Built, and then restricted. Two tabs that share their changes each wait for the other's first update to store their second, so neither would be released. Such an entry stays queued until its first updates are stored. |
 | Queue whatever a full document refuses | A refused client reconnects every 10 s with the same paste, and would add an entry each time. Only the updates of a client that has left by itself are queued. |
 
+A run on separate processes showed a further gap. 200 clients pasted and left as their node became isolated, and the node closed 156 of them first. It discarded what arrived after its own close frame.
+It now reads until the client answers that frame, for up to a second. In one run each, 10 of 106 documents were incomplete before that change, and 0 of 100 after it.
+Of the clients with a clean close, a SIGKILL at once left 0 of 44 incomplete, against 18 of 99 in 0.3.0.
+
 A wrong guess: two failures in the first 300 seeds of the property test looked like that deadlock of two tabs. They came from the test, which revived a failed store and then crashed it.
 The deadlock was found by that guess, and has a test of its own.
 

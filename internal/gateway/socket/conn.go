@@ -125,9 +125,20 @@ func (c *Conn) DrainInput() {
 
 // Close writes the queue and a close frame, and then closes the socket. Later calls do nothing.
 func (c *Conn) Close(code int, reason string) {
+	c.sendCloseFrame(code, reason)
+	c.cancel()
+}
+
+// CloseOutput is Close, but the Receiver still gets the messages that the client sends before it answers the close
+// frame, for up to lingerTimeout or until Close. It requires Options.DrainsInput.
+func (c *Conn) CloseOutput(code int, reason string) {
+	c.sendCloseFrame(code, reason)
+	c.EndInput()
+}
+
+func (c *Conn) sendCloseFrame(code int, reason string) {
 	reason = strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonBytes)], "")
 	c.sendControlFrame(ws.OpClose, ws.NewCloseFrameBody(ws.StatusCode(code), reason))
-	c.cancel()
 }
 
 func (c *Conn) shutDown(ctx context.Context) {
@@ -135,10 +146,12 @@ func (c *Conn) shutDown(ctx context.Context) {
 	if c.options.OnShutdown != nil {
 		c.options.OnShutdown()
 	}
+	closeConnection := c.Close
 	if c.options.DrainsInput {
 		c.DrainInput()
+		closeConnection = c.CloseOutput
 	}
-	c.Close(CloseGoingAway, "use another node")
+	closeConnection(CloseGoingAway, "use another node")
 	c.terminated.Wait()
 }
 

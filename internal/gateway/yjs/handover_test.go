@@ -3,6 +3,7 @@ package yjs_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -132,6 +135,45 @@ func TestUpdatesAreStoredAfterTheirConnectionHasGivenUp(t *testing.T) {
 	f.waitForRooms()
 	f.service.SetInterceptor(nil)
 	f.requireStored(storedEdit, offlineEdit, laterChanges["replacement"])
+}
+
+func TestUpdateThatCrossesTheCloseFrameOfItsNodeIsStored(t *testing.T) {
+	for name, closeConnection := range map[string]func(*fixture){
+		"isolation": func(f *fixture) {
+			f.service.FailSessions(documentID, wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "injected"))
+		},
+		"stop": func(f *fixture) { go func() { _ = f.Shutdown(f.t.Context()) }() }, // It may report the end of the test.
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, gateway.Config{})
+			f.postEdits(storedEdit)
+			// A WebSocket library would answer the close frame as it reads it.
+			stream, buffered, _, err := ws.Dial(t.Context(), strings.Replace(f.URL, "http", "ws", 1)+"/yjs/notes")
+			require.NoError(t, err)
+			defer stream.Close()
+			send := func(messageType yjs.MessageType, payload []byte) {
+				require.NoError(t, wsutil.WriteClientBinary(stream, append(yjs.EncodeMessageHeader(messageType, len(payload)), payload...)))
+			}
+			input := io.Reader(stream)
+			if buffered != nil {
+				input = buffered
+			}
+			readUntil := func(opCode ws.OpCode) {
+				for header := (ws.Header{}); header.OpCode != opCode; {
+					header, err = ws.ReadHeader(input)
+					require.NoError(t, err)
+					_, err = io.CopyN(io.Discard, input, header.Length)
+					require.NoError(t, err)
+				}
+			}
+			send(yjs.MessageSyncStep1, yjs.StateVector{1: 3}.Encode())
+			readUntil(ws.OpBinary)
+			closeConnection(f)
+			readUntil(ws.OpClose)
+			send(yjs.MessageUpdate, offlineEdit)
+			f.waitForSeq(2)
+		})
+	}
 }
 
 func TestQueuedUpdateIsNotStoredInAnotherHistory(t *testing.T) {

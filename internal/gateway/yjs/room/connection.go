@@ -42,10 +42,11 @@ type connection struct {
 	sentAt   atomic.Int64
 	identity *yprotocol.ClientIdentity
 	// isRefused is set from a terminal error, or an expiry during a transfer, until the socket closes. Messages have no effect meanwhile.
-	isRefused     atomic.Bool
-	warnedCodes   sync.Map
-	token         string
-	hasTokenInURL bool
+	isRefused       atomic.Bool
+	hasCountedClose atomic.Bool
+	warnedCodes     sync.Map
+	token           string
+	hasTokenInURL   bool
 	// isSingleProvider is set if the application has declared that its Y.Doc gets remote content only from this node.
 	isSingleProvider bool
 

@@ -27,7 +27,7 @@ type handover struct {
 // finishWriting must follow.
 func (c *connection) handOverUpdates() handover {
 	h := c.handler
-	result := handover{hasClientLeft: c.socket.Context().Err() == nil}
+	result := handover{hasClientLeft: c.socket.InputContext().Err() == nil}
 	c.socket.EndInput()
 	c.storeReadyUpdates()
 	entry := &pending.Entry{

@@ -15,6 +15,10 @@ func (c *connection) closeWithError(failure *protocol.Error) {
 	switch {
 	case failure == nil:
 		c.socket.Close(socket.CloseNormal, "")
+	case failure.Retryable && failure.Code != protocol.CodeOverloaded && c.appender != nil:
+		// The client may leave before it learns of the close, so the updates that are on their way are still read.
+		c.countClose(failure)
+		c.socket.CloseOutput(socket.CloseTryAgainLater, failure.Error())
 	case !yprotocol.IsTerminal(failure):
 		c.closeWithCode(socket.CloseTryAgainLater, failure)
 	case c.isRefused.CompareAndSwap(false, true):
@@ -41,10 +45,14 @@ func (c *connection) refuseClient(failure *protocol.Error) {
 func (h *Handler) DelayHandshakeRefusal(r *http.Request) { h.refusals.DelayHandshake(r) }
 
 func (c *connection) closeWithCode(code int, failure *protocol.Error) {
-	if c.socket.Context().Err() == nil {
+	c.countClose(failure)
+	c.socket.Close(code, failure.Error())
+}
+
+func (c *connection) countClose(failure *protocol.Error) {
+	if c.socket.Context().Err() == nil && c.hasCountedClose.CompareAndSwap(false, true) {
 		c.handler.config.CountError(failure)
 	}
-	c.socket.Close(code, failure.Error())
 }
 
 // sendWarning reports a refusal that does not end the connection, once for each code.
