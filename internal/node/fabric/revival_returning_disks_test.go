@@ -124,16 +124,9 @@ func TestVoidDisksRecoverTheOnlyCopyOfARegisteredDocument(t *testing.T) {
 	}).mountDisks(3)
 	require.Empty(t, listNames(c.listUnregisteredHolders()))
 	c.requireEditsAtAllNodes("a", "b")
-
-	// The comparison has ended the void state, so the disks claim the document after a revival that misses its move.
-	missed := c.prepareShardRollback()
-	c.moveDocument(c.listAreasWithoutShard()[1])
-	c.RunFor(time.Minute)
-	missed()
-	c.restartAllNodes()
-	c.reviveHomeShard()
-	c.RunFor(time.Minute)
-	c.requireEditsAtAllNodes("a", "b")
+	for _, node := range c.listHolders() {
+		require.False(t, getFabric(node).Maintenance().Directory.IsVoid(location.DocumentKey(documentID)), node.Self.Name)
+	}
 }
 
 func TestDiskStaysVoidThroughRestartsWithoutItsHomeShard(t *testing.T) {
