@@ -51,7 +51,8 @@ type Conn struct {
 	terminated    sync.WaitGroup
 	terminateOnce sync.Once
 	// endedCount counts the ends of the input and of the output.
-	endedCount atomic.Int32
+	endedCount    atomic.Int32
+	endOutputOnce sync.Once
 
 	unfinished   *semaphore.Weighted
 	sessionCount atomic.Int64
@@ -155,7 +156,7 @@ func (c *Conn) shutDown(ctx context.Context) {
 	c.terminated.Wait()
 }
 
-// endOutput follows the close frame. The socket closes when the client has closed its side, or after lingerTimeout.
+// endOutput follows the close frame or a failed write. The socket closes when the client has closed its side, or after lingerTimeout.
 func (c *Conn) endOutput() {
 	time.AfterFunc(lingerTimeout, c.closeSocket)
 	if stream, ok := c.stream.(interface{ CloseWrite() error }); ok {

@@ -57,7 +57,7 @@ type Options struct {
 	// OnShutdown runs before Hub.Shutdown or Hub.CloseAll closes the connection.
 	OnShutdown func()
 	// DrainsInput makes them first end InputContext, and wait for a reader that is not idle. It also leaves the
-	// answer to the client's close frame to Receiver.HandleEnd.
+	// answer to the client's close frame to Receiver.HandleEnd, and lets the reader continue after a failed write.
 	DrainsInput bool
 }
 

@@ -2,8 +2,10 @@ package socket
 
 import (
 	"bytes"
+	"crypto/tls"
 	"io"
 	"math/rand/v2"
+	"net"
 	"runtime"
 	"testing"
 	"time"
@@ -68,4 +70,58 @@ func TestIdleReaderEndsWhenTheNodeClosesItsSocket(t *testing.T) {
 	require.Eventually(t, conns[0].reader.isIdle.Load, testTimeout, time.Millisecond)
 	conns[0].closeSocket()
 	require.Error(t, <-ended)
+}
+
+// collectingReceiver sends its messages to result when the connection ends.
+type collectingReceiver struct {
+	conn     *Conn
+	messages [][]byte
+	result   chan [][]byte
+}
+
+func (r *collectingReceiver) ReceiveMessage() error {
+	data, err := r.conn.ReadMessage(1 << 20)
+	if err == nil {
+		r.messages = append(r.messages, bytes.Clone(data))
+	}
+	return err
+}
+
+func (r *collectingReceiver) HandleEnd(error) {
+	r.conn.Close(CloseNormal, "")
+	r.result <- r.messages
+}
+
+func TestFailedWriteKeepsTheUnreadMessagesOfAConnectionThatDrainsInput(t *testing.T) {
+	for name, sendMessage := range map[string]func(*Conn){
+		"writer": func(conn *Conn) { conn.Send(newPayload(0)) },
+		"inline": func(conn *Conn) {
+			conn.hub.turn.Begin()
+			conn.Send(newPayload(0))
+			conn.hub.turn.End()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hub := NewHub(Limits{}, capacitytest.NewLoop().Gate, nil)
+			conns, clients := connectClientsWithOptions(t, hub, 1, Options{DrainsInput: true})
+			conn, expected := conns[0], [][]byte{newPayload(1), newPayload(2), newPayload(3)}
+			for _, payload := range expected {
+				require.NoError(t, wsutil.WriteClientBinary(clients[0], payload))
+			}
+			// A process that exits with unread input resets its connection in the same way.
+			stream := clients[0].(*tls.Conn).NetConn().(*net.TCPConn)
+			require.NoError(t, stream.SetLinger(0))
+			require.NoError(t, stream.Close())
+			require.Eventually(t, func() bool {
+				sendMessage(conn)
+				return conn.InputContext().Err() != nil
+			}, testTimeout, time.Millisecond)
+
+			receiver := &collectingReceiver{conn: conn, result: make(chan [][]byte, 1)}
+			conn.Serve(receiver)
+			require.Equal(t, expected, <-receiver.result)
+			conn.terminated.Wait()
+			require.Zero(t, hub.Statistics().ConnectionCount)
+		})
+	}
 }

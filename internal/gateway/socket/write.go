@@ -75,7 +75,7 @@ func (c *Conn) flushScheduled(priority priority) {
 	c.queue, c.writing = nil, true
 	c.mutex.Unlock()
 	if err := c.writeQueue(pending, c.stream); err != nil {
-		go c.closeSocket()
+		go c.handleWriteResult(err)
 	}
 	c.mutex.Lock()
 	c.releaseQueue(pending)
@@ -126,23 +126,32 @@ func (c *Conn) startWriter() {
 // runWriter writes until the backlog and the queue are empty. After a failure it still runs, to release
 // the queue.
 func (c *Conn) runWriter() {
-	c.terminateOnError(c.output.drainBacklog(c.hub.limits.WriteTimeout))
+	c.handleWriteResult(c.output.drainBacklog(c.hub.limits.WriteTimeout))
 	for pending := c.takeQueue(nil); pending != nil; {
 		isLast := pending.segments[len(pending.segments)-1].opCode == ws.OpClose
 		err := c.writeBlocking(pending)
-		c.terminateOnError(err)
+		c.handleWriteResult(err)
 		if err == nil && isLast {
-			c.endOutput()
+			c.endOutputOnce.Do(c.endOutput)
 		}
 		pending = c.takeQueue(pending)
 	}
 }
 
-func (c *Conn) terminateOnError(err error) {
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+func (c *Conn) handleWriteResult(err error) {
+	switch {
+	case err == nil:
+	case errors.Is(err, os.ErrDeadlineExceeded):
 		c.hub.slowConsumerCount.Add(1)
-	}
-	if err != nil {
+		c.closeSocket()
+	case c.options.DrainsInput:
+		// A client that exits resets its connection, and its last messages may still be unread.
+		c.mutex.Lock()
+		c.closing = true
+		c.mutex.Unlock()
+		c.EndInput()
+		c.endOutputOnce.Do(c.endOutput)
+	default:
 		c.closeSocket()
 	}
 }

@@ -20,9 +20,13 @@ const testTimeout = 30 * time.Second
 
 // connectClients returns both ends of count WebSocket connections over TLS.
 func connectClients(t *testing.T, hub *Hub, count int) (conns []*Conn, clients []net.Conn) {
+	return connectClientsWithOptions(t, hub, count, Options{})
+}
+
+func connectClientsWithOptions(t *testing.T, hub *Hub, count int, options Options) (conns []*Conn, clients []net.Conn) {
 	upgraded := make(chan *Conn, 1)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		conn, _ := hub.Upgrade(w, r, Options{}) // The dial reports a failure.
+		conn, _ := hub.Upgrade(w, r, options) // The dial reports a failure.
 		upgraded <- conn
 	}))
 	server.Listener = NewListener(server.Listener, ListenerConfig{MaxConnections: DefaultMaxConnections, Gate: hub.gate})
