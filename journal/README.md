@@ -208,6 +208,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [At a low limit on open files, eviction closes peer connections that are in use](bugs/eviction-closes-active-connections.md)
 - [A forgotten client's edit was applied twice](bugs/expired-client-applied-twice.md)
 - [One failed getToken showed a stored draft to the next user](bugs/failed-token-shows-previous-draft.md)
+- [A failed write discarded a y-websocket client's last updates](bugs/failed-write-discards-updates.md)
 - [A node reported an ID conflict between two encodings of one value](bugs/false-id-conflict-for-yrs-content.md)
 - [A provider reported an ID conflict with its own map key](bugs/false-id-conflict-on-own-key.md)
 - [A modified map value from a cache was reported as an ID conflict](bugs/false-yjs-id-conflict.md)
@@ -260,6 +261,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A restarted last survivor refused `remove --lost` with advice that could not work](bugs/last-survivor-wrong-advice.md)
 - [A burst of cold reads got its first bytes after 8 to 14 s](bugs/late-cold-reads.md)
 - [`doc.gc = false` was ignored after the provider's creation](bugs/late-gc-option-is-ignored.md)
+- [A late repetition gives a provider deleted text](bugs/late-repetition-of-deleted-text.md)
 - [A compaction or a Yjs update was answered after 6 to 9 s](bugs/late-yjs-request.md)
 - [A click before the first sync let two Lexical typists delete a saved paragraph](bugs/lexical-early-caret-deletes-text.md)
 - [The test of lost documents fails on a busy host](bugs/loss-test-fails-on-busy-host.md)

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 // formatStateVector returns the fields of an Open that syncs by vector, in the protobuf text format.
@@ -87,4 +89,22 @@ func TestOpenWithAnUnusableStateVectorIsRefused(t *testing.T) {
 		editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true ` + openFields + `}`)
 		require.Equal(t, protocol.CodeInvalidRequest, editor.readMessage().GetClosed().GetCode(), openFields)
 	}
+}
+
+// A node that was paused appends an update that its client has since sent through another node, and deleted.
+func TestLateRepetitionGivesAProviderNoDeletedText(t *testing.T) {
+	f, insertion := startGateway(t, gateway.Config{}), yjstest.EncodeInsertion(1, 0, "a secret")
+	f.storeYjsEdits(insertion, yjstest.EncodeDeletion(1, 2, 6))
+	provider, writer := f.dialSocket(), f.dialSocket()
+	provider.sendMessages(`id: 1 open {document_id: "notes" client_id: "provider" ` + formatStateVector(nil) + `}`)
+	require.NotContains(t, readUntil(provider, (*protocol.ServerMessage).GetPage).String(), "secret")
+	writer.sendMessages(`id: 1 open {document_id: "notes" client_id: "late" editor: true skip_history: true}`,
+		fmt.Sprintf(`id: 1 append {first_client_seq: 1 edits: %q}`, insertion))
+	page := readUntil(provider, (*protocol.ServerMessage).GetPage)
+	require.EqualValues(t, 3, page.Seq)
+	var symptom error
+	if strings.Contains(page.String(), "secret") {
+		symptom = errors.New("seq 3 has text that was deleted before the provider connected")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
