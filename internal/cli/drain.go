@@ -74,7 +74,7 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 			return "", fmt.Errorf("node %q no longer lists %s, which may have been removed before it was drained",
 				status.ReportedBy, operations.DescribeTarget(target))
 		}
-		var replicaCount, unregisteredCount uint32
+		var replicaCount, unregisteredCount, queuedCount uint32
 		for _, node := range status.Nodes {
 			switch {
 			case !isTarget(node):
@@ -86,7 +86,13 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 			default:
 				replicaCount += node.Replicas
 				unregisteredCount += node.UnregisteredReplicas
+				queuedCount += node.QueuedConnections
 			}
+		}
+		if replicaCount == 0 && queuedCount > 0 {
+			return fmt.Sprintf("Connections with queued y-websocket updates: %d", queuedCount),
+				fmt.Errorf("%s stays draining, because it has the only copy of the y-websocket updates of %d connections, which wait for "+
+					"their documents or for earlier updates; `remove --lost --force` discards them", operations.DescribeTarget(target), queuedCount)
 		}
 		if replicaCount == 0 {
 			return "", nil

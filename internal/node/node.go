@@ -270,6 +270,7 @@ func (n *node) startGateway(context.Context) error {
 		return fmt.Errorf("allowed_origins: %w", err)
 	}
 	n.yjsQueue.Store(queue)
+	n.loop.Post(func() { n.fabric.Operations().SetQueueCounter(queue.CountEntries) })
 	n.clientServer.startServing(n.gateway, n.reportFailure)
 	return nil
 }

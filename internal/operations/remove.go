@@ -109,6 +109,8 @@ func checkRemovable(node *wire.NodeStatus, mode RemovalMode) error {
 	switch isReachable := node.State != StateUnreachable; {
 	case node.Refusal != "":
 		return fmt.Errorf("node %q is running, but has no connection: %s; correct that, stop the node, or add --force", node.Name, node.Refusal)
+	case isReachable && node.Draining && node.Replicas == 0 && node.QueuedConnections > 0:
+		return fmt.Errorf("node %q has the only copy of the y-websocket updates of %d connections; --lost --force discards them", node.Name, node.QueuedConnections)
 	case isReachable && node.Draining && node.Replicas == 0, !isReachable && mode == RemoveLost:
 		return nil
 	case mode == RemoveLost:

@@ -136,6 +136,9 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	for _, key := range unregisteredKeys[:min(len(unregisteredKeys), maxListedDocumentCount)] {
 		status.UnregisteredDocuments = append(status.UnregisteredDocuments, location.DocumentID(key))
 	}
+	if m.countQueued != nil {
+		status.QueuedConnections = uint32(m.countQueued())
+	}
 	status.Sessions = uint32(m.Sessions.SessionCount())
 	status.EditsPerSecond = m.activity.edits.computeRate(now)
 	status.MovesPerMinute = float32(m.activity.moves.countEvents(now))

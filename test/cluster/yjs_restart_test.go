@@ -144,3 +144,22 @@ func waitForSeq(t *testing.T, node *launcher.Node, minSeq int) int {
 	}
 	return page.Seq
 }
+
+func TestRemovalWaitsForQueuedUpdates(t *testing.T) {
+	t.Parallel()
+	cluster := launchertest.Start(t, launcher.Config{})
+	owner, drained := cluster.Nodes()[0], cluster.Nodes()[3]
+	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 0, "old")), nil)
+	// The update lacks its dependency, and is too large to be parked in the document.
+	socket := sendBeforeSync(t, drained, yjs.StateVector{1: 4}, yjstest.EncodeInsertion(1, 4, strings.Repeat("x", 5<<20)))
+	require.NoError(t, socket.Close(websocket.StatusNormalClosure, ""))
+	require.NoError(t, waitForMetric("bivane_yjs_queued_connections", []*launcher.Node{drained}, func(sum int) bool { return sum == 1 }))
+	_, err := cluster.RunCommand(t.Context(), "site", "remove", drained.Site)
+	require.ErrorContains(t, err, "the only copy of the y-websocket updates of 1 connections")
+
+	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 3, "a")), nil)
+	require.NoError(t, waitForMetric("bivane_yjs_queued_connections", []*launcher.Node{drained}, func(sum int) bool { return sum == 0 }))
+	_, err = cluster.RunCommand(t.Context(), "site", "remove", drained.Site)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, waitForSeq(t, owner, 3), 3)
+}

@@ -1131,9 +1131,11 @@ type NodeStatus struct {
 	MaxClusterVersion  uint32 `protobuf:"varint,60,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	RestoringDocuments uint32 `protobuf:"varint,70,opt,name=restoring_documents,json=restoringDocuments,proto3" json:"restoring_documents,omitempty"`
 	// The node reaches no other site, although the one that collected the status does. Its splits are counted elsewhere.
-	CutOff        bool `protobuf:"varint,71,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutOff bool `protobuf:"varint,71,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// Closed y-websocket connections whose updates only this node has.
+	QueuedConnections uint32 `protobuf:"varint,72,opt,name=queued_connections,json=queuedConnections,proto3" json:"queued_connections,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1367,6 +1369,13 @@ func (x *NodeStatus) GetCutOff() bool {
 		return x.CutOff
 	}
 	return false
+}
+
+func (x *NodeStatus) GetQueuedConnections() uint32 {
+	if x != nil {
+		return x.QueuedConnections
+	}
+	return 0
 }
 
 // OwnerChange is a document's move or failover to another site.
@@ -1972,7 +1981,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xc5\b\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xf4\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2005,7 +2014,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x16unregistered_documents\x183 \x03(\tR\x15unregisteredDocuments\x12.\n" +
 	"\x13max_cluster_version\x18< \x01(\rR\x11maxClusterVersion\x12/\n" +
 	"\x13restoring_documents\x18F \x01(\rR\x12restoringDocuments\x12\x17\n" +
-	"\acut_off\x18G \x01(\bR\x06cutOff\"\x9b\x01\n" +
+	"\acut_off\x18G \x01(\bR\x06cutOff\x12-\n" +
+	"\x12queued_connections\x18H \x01(\rR\x11queuedConnections\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +

@@ -417,6 +417,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.MaxClusterVersion = m.MaxClusterVersion
 	r.RestoringDocuments = m.RestoringDocuments
 	r.CutOff = m.CutOff
+	r.QueuedConnections = m.QueuedConnections
 	if rhs := m.UnregisteredDocuments; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1657,6 +1658,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuedConnections != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedConnections))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CutOff {
 		i--
 		if m.CutOff {
@@ -2873,6 +2881,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.CutOff {
 		n += 3
+	}
+	if m.QueuedConnections != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedConnections))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6341,6 +6352,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CutOff = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedConnections", wireType)
+			}
+			m.QueuedConnections = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedConnections |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,7 +27,7 @@ function describeState(doc: Y.Doc): string {
 /** Returns the changes of `authorCount` authors, and every state that the document has had. */
 function generateHistory(
   random: prng.PRNG,
-  { authorCount = 4, hasDeletions = true } = {},
+  { authorCount = 4, hasDeletions = true, isAppendOnly = false } = {},
 ): { changes: Uint8Array[]; states: string[] } {
   const doc = new Y.Doc();
   const history = { changes: [] as Uint8Array[], states: [describeState(doc)] };
@@ -41,6 +41,7 @@ function generateHistory(
     doc.clientID = prng.oneOf(random, clientIds);
     const length = prng.oneOf(random, [10, 200_000, 1_500_000]);
     doc.transact(() => {
+      if (isAppendOnly) return text.insert(text.length, "x".repeat(length));
       const deletedLength = hasDeletions ? Math.min(text.length >> 1, 5) : 0;
       text.delete(prng.int32(random, 0, text.length >> 1), deletedLength);
       text.insert(prng.int32(random, 0, text.length), "x".repeat(length));
@@ -89,11 +90,12 @@ test(
   { timeout: 300_000 },
   async () => {
     const shapes = [1, 4].flatMap((authorCount) =>
-      [false, true].map((hasDeletions) => ({ authorCount, hasDeletions })),
+      [false, true].map((hasDeletions) => ({ authorCount, hasDeletions, isAppendOnly: false })),
     );
+    const appendOnlyShape = { authorCount: 1, hasDeletions: false, isAppendOnly: true };
     const storeHistory = async (seed: number) => {
       const random = prng.create(seed);
-      const shape = shapes[seed % shapes.length]!;
+      const shape = seed > 12 ? appendOnlyShape : shapes[seed % shapes.length]!;
       const history = generateHistory(random, shape);
       const documentId = `repeated-${seed}`;
       const update = Y.mergeUpdates(history.changes);
@@ -101,7 +103,7 @@ test(
       return { ...history, seed, random, shape, documentId };
     };
     const histories: Awaited<ReturnType<typeof storeHistory>>[] = [];
-    for (let seed = 1; seed <= 12; seed++) histories.push(await storeHistory(seed));
+    for (let seed = 1; seed <= 15; seed++) histories.push(await storeHistory(seed));
 
     await Promise.all(
       histories.map(async ({ changes, states, seed, random, shape, documentId }) => {
@@ -125,8 +127,8 @@ test(
         expect(closeEvents.length, `seed ${seed}`).toBeGreaterThan(0);
         expect(observed, `seed ${seed}`).not.toContain(-1);
         expect(states.indexOf(describeState(doc)), `seed ${seed}`).toBe(changes.length);
-        const hasSafeDivision = shape.authorCount === 1 && !shape.hasDeletions;
-        expect(observed.length > 2, `seed ${seed}`).toBe(hasSafeDivision);
+        // Yjs 14 integrates a struct after a gap, so only a chain of origins has a safe division.
+        expect(observed.length > 2, `seed ${seed}`).toBe(shape.isAppendOnly);
       }),
     );
   },
