@@ -119,7 +119,7 @@ func TestRemovalWaitsForDormantReplicas(t *testing.T) {
 		record := location.NewRecord(1, []*wire.Member{{Node: node.Self, BootId: node.Environment().BootID}})
 		require.NoError(t, getFabric(node).Engine().Prepare(&wire.KeyedRecord{Key: location.DocumentKey(documentID), Record: record}))
 	})
-	require.ErrorContains(t, c.removeTarget(target, operations.RemoveDrained), "has 1 replicas that it has set aside")
+	require.ErrorContains(t, c.removeTarget(target, operations.RemoveDrained), "has reported 1 replicas")
 }
 
 func TestDrainingFlagOfDiskFormat2BecomesAClusterEntry(t *testing.T) {
