@@ -49,6 +49,19 @@ The void rule cannot help when three nodes swap their temporary disks together: 
 emptied, and for 24 hours placement puts at most one replica of a group on them, if it has a choice. Without an end the ring would stay unbalanced for good. Marking every node that starts on an empty disk was rejected,
 because a rolling replacement of disks would then push replicas to distant sites.
 
+## Forks of one document
+
+If a whole cluster returns to its disks from before a revival and is revived again, both revivals give a document the same group, generation, terms and replica IDs, and different edits.
+The rule above tells the two apart by their lineages, but three things did not consult it:
+
+| What compared only the group and the generation | Result | Change |
+|---|---|---|
+| The history ID | Clients could not see that the history had changed. `bivane salvage --discard` took both for one history, saved one and erased both | The ID's upper 20 bits include the lineage. Its lower 32 still identify the group, which a feed needs to ignore a late page of a superseded history |
+| Retained copies, through the history ID | Read, not reproduced: a transfer could continue a copy of the other history | The same |
+| A recovery whose other voters are intact, which reads no home shard | While the shard was unreachable, a replica of the first history recovered as a voter of the second | A query carries the lineage, and a replica of a fork answers as a lost one. That forces the read |
+
+The last case first seemed safe, because the old disk knew of boots that fenced the running ones. It appears once the other nodes have restarted a few times. The model has no such recovery: each of its recoveries reads the shard.
+
 ## Costs
 
 - A document whose disks all return after a complete revival needs a salvage and a restore. In 0.3.0 it came back by itself if its ID was still free.

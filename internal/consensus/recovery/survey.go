@@ -186,6 +186,10 @@ func (s *survey) sendQuery(asked *answer) {
 		ConfigurationTerm: newest.Term, ConfigurationIndex: newest.Index, Recovering: s.engine.Catalog().IsRecovering(s.state),
 		AskerId: s.state.ReplicaId, LastTerm: s.last.Term, LastIndex: s.last.Index,
 	}
+	// The cluster state settles a fork of a home shard.
+	if !location.IsShardKey(s.key) {
+		query.Lineage = newest.Lineage
+	}
 	if s.isUrgent && query.Recovering {
 		query.Obstacle = s.describeOwnBlockReason(s.key)
 	}

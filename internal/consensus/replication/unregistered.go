@@ -66,7 +66,7 @@ func (u *unregisteredReplicas) hasHistory(key string, configuration *wire.Config
 }
 
 // answerQuery returns nil unless query is for an unregistered replica. For the asker's own history it answers as a recovering
-// replica does, because it is about to become one. For another generation it is as useless as a damaged one.
+// replica does, because it is about to become one. For another history it is as useless as a damaged one.
 func (u *unregisteredReplicas) answerQuery(query *wire.Query) *wire.Report {
 	index := slices.IndexFunc(u.listStates(query.Key), func(state *wire.ReplicaState) bool {
 		return state.Record.Configuration.GroupId == query.GroupId && state.ReplicaId == query.ReplicaId
@@ -77,7 +77,7 @@ func (u *unregisteredReplicas) answerQuery(query *wire.Query) *wire.Report {
 	// The asker may have registered the history.
 	u.engine.registry.RequestComparison(query.Key)
 	state, report := u.listStates(query.Key)[index], &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST, Quarantined: true}
-	if state.Record.Configuration.Generation == query.Generation {
+	if own := state.Record.Configuration; own.Generation == query.Generation && !location.GetLineage(own).HasForkedFrom(query.Lineage) {
 		storageID(state.StorageId).catchDamage(func() {
 			tail := u.engine.tails.summarizeTail(state)
 			report = &wire.Report{Term: state.Term, LastTerm: tail.last.Term, LastIndex: tail.last.Index, Pending: tail.pending, Record: state.Record}

@@ -27,6 +27,10 @@ func (l Lineage) Includes(other Lineage) bool {
 // IsAfter reports whether l has every revival of other, and a further one.
 func (l Lineage) IsAfter(other Lineage) bool { return len(l) > len(other) && l.Includes(other) }
 
+// HasForkedFrom reports whether l and other each have a revival that the other lacks. Replicas of one group then have
+// different logs, although their generations, terms and replica IDs may be equal.
+func (l Lineage) HasForkedFrom(other Lineage) bool { return !l.Includes(other) && !other.Includes(l) }
+
 // Union returns the revivals of l and of other.
 func (l Lineage) Union(other Lineage) Lineage {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(l, other))))

@@ -1,6 +1,7 @@
 package location
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -137,4 +138,19 @@ func TestRestoreReplacesATombstoneFromARevivalOfWhichItDidNotKnow(t *testing.T) 
 	tombstone, restored := NewTombstone(lost, 0), NewReplacement(2, []*wire.Member{{}}, lost, 1000)
 	tombstone.Configuration.Lineage, restored.Configuration.Lineage = Lineage{7}, Lineage{8}
 	require.True(t, AdmitsClaim(restored, tombstone, false))
+}
+
+func TestHistoryIDSeparatesForksAndIdentifiesTheGroup(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		groupID := random.Uint64()
+		original := GetHistoryID(&wire.Configuration{GroupId: groupID})
+		require.Equal(t, groupID>>12+1, original, "clients hold the IDs that earlier releases have issued")
+		first := GetHistoryID(&wire.Configuration{GroupId: groupID, Generation: 1000, Lineage: Lineage{random.Uint64()}})
+		second := GetHistoryID(&wire.Configuration{GroupId: groupID, Generation: 1000, Lineage: Lineage{random.Uint64()}})
+		require.NotEqual(t, first, second)
+		require.Less(t, first, uint64(1<<53))
+		require.True(t, HaveSameGroup(original, 0, first, 1000))
+		require.False(t, HaveSameGroup(GetHistoryID(&wire.Configuration{GroupId: random.Uint64()}), 0, first, 1000))
+	}
 }

@@ -22,11 +22,24 @@ func GetFollowedVersion(request *wire.Request) Version {
 	return Version{request.Generation, request.Epoch, request.ConfigurationIndex}
 }
 
+// historyGroupBits is the number of low bits in a history ID, less its generation, that depend on the group alone.
+const historyGroupBits = 32
+
+// HaveSameGroup reports whether two history IDs, each with its generation, belong to one group.
+func HaveSameGroup(historyID, generation, otherHistoryID, otherGeneration uint64) bool {
+	return ((historyID-generation)-(otherHistoryID-otherGeneration))%(1<<historyGroupBits) == 0
+}
+
 // GetHistoryID returns the ID by which clients tell a document's histories apart. It includes the
-// random group ID, because a restore into another cluster counts generations from 0 again. It is
-// not 0, and fits the 53 bits that a JSON number holds exactly.
+// random group ID, because a restore into another cluster counts generations from 0 again, and the lineage, because
+// two revivals that do not know of each other issue the same generation. It is not 0, and fits the 53 bits that a
+// JSON number holds exactly.
 func GetHistoryID(configuration *wire.Configuration) uint64 {
-	return configuration.GroupId>>12 + configuration.Generation + 1
+	randomID := configuration.GroupId
+	for _, revivalID := range configuration.Lineage {
+		randomID ^= revivalID >> (12 + historyGroupBits) << (12 + historyGroupBits)
+	}
+	return randomID>>12 + configuration.Generation + 1
 }
 
 // IsAfter reports whether v is strictly newer than other.

@@ -677,7 +677,9 @@ type Query struct {
 	LastIndex  uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	AskerId    uint64 `protobuf:"varint,8,opt,name=asker_id,json=askerId,proto3" json:"asker_id,omitempty"`
 	// A request waits for the asker's recovery, and this says what has blocked that so far.
-	Obstacle      string `protobuf:"bytes,20,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Obstacle string `protobuf:"bytes,20,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// The lineage of a document's configuration. A replica whose lineage has forked from it answers as a lost one.
+	Lineage       []uint64 `protobuf:"fixed64,21,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +789,13 @@ func (x *Query) GetObstacle() string {
 		return x.Obstacle
 	}
 	return ""
+}
+
+func (x *Query) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // QueryBatch holds the queries for one peer.
@@ -1309,7 +1318,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x05Start\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\"#\n" +
 	"\aOutcome\x12\x18\n" +
-	"\arefusal\x18\x01 \x01(\tR\arefusal\"\xe6\x02\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\"\x80\x03\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x1d\n" +
@@ -1328,7 +1337,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12\x19\n" +
 	"\basker_id\x18\b \x01(\x04R\aaskerId\x12\x1a\n" +
-	"\bobstacle\x18\x14 \x01(\tR\bobstacle\"t\n" +
+	"\bobstacle\x18\x14 \x01(\tR\bobstacle\x12\x18\n" +
+	"\alineage\x18\x15 \x03(\x06R\alineage\"t\n" +
 	"\n" +
 	"QueryBatch\x12/\n" +
 	"\aqueries\x18\x01 \x03(\v2\x15.bivane.wire.v1.QueryR\aqueries\x12\x16\n" +

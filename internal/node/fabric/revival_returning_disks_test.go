@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/disk"
@@ -173,28 +174,34 @@ func TestVoidDisksKeepTheEditsThatTheRevivalOfTheirDocumentLost(t *testing.T) {
 	require.Equal(t, []string{"a", "lost"}, c.salvageEdits())
 }
 
+// copyAllImages returns the image of each node's disk, in the order of Nodes.
+func (c *cluster) copyAllImages() (images []world.Image) {
+	c.syncDisks(c.Nodes())
+	for _, node := range c.Nodes() {
+		images = append(images, node.Disk.CopyImage())
+	}
+	return images
+}
+
+func (c *cluster) rollBackAllNodes(images []world.Image) {
+	for index, node := range c.Nodes() {
+		node.Crash()
+		node.Disk.RollBack(images[index])
+	}
+	c.restartAllNodes()
+}
+
 // The whole cluster returns to its disks from before a revival, so the next revival has the same count.
 func TestRevivalSupersedesOneOfWhichNoMountedDiskKnows(t *testing.T) {
 	c := startClusterForShardLoss(t)
 	areas, shardKey := c.listAreasWithoutShard(), location.HomeShardKey(location.DocumentKey(documentID))
 	c.prepareShardRollback()()
-	copyImages := func() (images []world.Image) {
-		c.syncDisks(c.Nodes())
-		for _, node := range c.Nodes() {
-			images = append(images, node.Disk.CopyImage())
-		}
-		return images
-	}
-	earlyImages := copyImages()
+	earlyImages := c.copyAllImages()
 	c.reviveHomeShard()
 	c.appendEdits(areas[0], 1, "first")
 	c.RunFor(time.Minute)
-	firstHolders, firstShardHolders, firstImages := c.listHolders(), c.listShardHolders(shardKey), copyImages()
-	for index, node := range c.Nodes() {
-		node.Crash()
-		node.Disk.RollBack(earlyImages[index])
-	}
-	c.restartAllNodes()
+	firstHolders, firstShardHolders, firstImages := c.listHolders(), c.listShardHolders(shardKey), c.copyAllImages()
+	c.rollBackAllNodes(earlyImages)
 	c.reviveHomeShard()
 	c.appendEdits(areas[1], 1, "second")
 	c.RunFor(time.Minute)
@@ -205,6 +212,93 @@ func TestRevivalSupersedesOneOfWhichNoMountedDiskKnows(t *testing.T) {
 	c.appendEdits(areas[0], 2, "third")
 	c.requireEditsAtAllNodes("second", "third")
 	require.Equal(t, []string{"first"}, c.salvageEdits())
+}
+
+// forkedDocument has been revived twice from the same disks, with the edits "a", "first" and then "a", "second". The second
+// history serves. Neither revival knew of the other, so both gave the group the same generation, terms and replica IDs.
+type forkedDocument struct {
+	*cluster
+	historyIDs   [2]uint64
+	firstHolders []*world.Node
+	firstImages  []world.Image
+}
+
+func forkDocument(t *testing.T) forkedDocument {
+	c := startClusterForShardLoss(t)
+	siteIndex, fork := c.listAreasWithoutShard()[0], forkedDocument{cluster: c}
+	c.appendEdits(siteIndex, 1, "a")
+	c.RunFor(time.Minute)
+	c.detachDisks(c.listRankedReplicas()[1:])
+	c.prepareShardRollback()()
+	earlyImages := c.copyAllImages()
+	for index, edit := range []string{"first", "second"} {
+		c.rollBackAllNodes(earlyImages)
+		c.reviveHomeShard()
+		c.RunFor(time.Minute)
+		require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
+		c.appendEdits(siteIndex, 2, edit)
+		c.RunFor(time.Minute)
+		fork.historyIDs[index] = c.submitRead(siteIndex, 0).Page.HistoryId
+		if index == 0 {
+			fork.firstHolders, fork.firstImages = c.listHolders(), c.copyAllImages()
+		}
+	}
+	return fork
+}
+
+func TestReplicaOfAForkedRevivalDoesNotJoinTheOtherHistory(t *testing.T) {
+	c, key := forkDocument(t), location.DocumentKey(documentID)
+	// Otherwise the boots that the old disk knows of would fence the running ones.
+	for range 3 {
+		c.restartAllNodes()
+	}
+	c.RunFor(time.Minute)
+	c.requireEditsAtAllNodes("a", "second")
+	holders, shardHolders := c.listRankedReplicas(), c.listShardHolders(location.HomeShardKey(key))
+	node := holders[0]
+	// Without its home shard, the node has only the answers of the other two voters.
+	for _, holder := range shardHolders {
+		if !slices.Contains(holders, holder) {
+			holder.Crash()
+		}
+	}
+	node.Crash()
+	missedDisks{c.cluster, holders, c.firstImages[slices.Index(c.Nodes(), node):]}.mountDisks(1)
+	replicas := getFabric(node).Engine().Catalog()
+	require.True(t, replicas.IsRecovering(replicas.FindState(key)), "the replica with the edit \"first\" votes, and may become the owner")
+	c.appendEdits(c.GetSiteIndex(holders[1]), 3, "third")
+
+	for _, holder := range shardHolders {
+		if !holder.IsRunning() {
+			holder.Start()
+		}
+	}
+	c.RunFor(time.Minute)
+	c.requireEditsAtAllNodes("a", "second", "third")
+	require.Equal(t, []string{"a", "first"}, c.salvageEdits())
+}
+
+func TestForkedRevivalsOfADocumentAreSeparateHistories(t *testing.T) {
+	c, key := forkDocument(t), location.DocumentKey(documentID)
+	assert.NotEqual(t, c.historyIDs[0], c.historyIDs[1])
+
+	// A third revival makes the disks of both void.
+	holders, secondImages := c.listRankedReplicas(), c.copyAllImages()
+	shardHolders := slices.DeleteFunc(c.listShardHolders(location.HomeShardKey(key)), func(node *world.Node) bool { return slices.Contains(holders, node) })
+	c.detachDisks(slices.Concat(holders[1:], shardHolders[1:]))
+	c.restartAllNodes()
+	c.reviveHomeShard()
+	c.RunFor(time.Minute)
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+	c.RunFor(time.Minute)
+	require.Contains(t, listNames(c.firstHolders), holders[1].Self.Name)
+	for index, images := range [][]world.Image{c.firstImages, secondImages} {
+		node := holders[1+index]
+		node.Crash()
+		missedDisks{c.cluster, []*world.Node{node}, images[slices.Index(c.Nodes(), node):]}.mountDisks(1)
+	}
+	require.Len(t, c.listUnregisteredHolders(), 2)
+	require.ElementsMatch(t, [][]string{{"a", "first"}, {"a", "second"}}, [][]string{c.salvageEdits(), c.salvageEdits()})
 }
 
 // journal/bugs/earlier-restore-names-no-group.md

@@ -204,11 +204,15 @@ func (f *feed) publishPage(page *wire.Page) {
 	}
 }
 
-// isOfAnotherGroup reports whether page is from a group that a revived home shard has registered in place of the
-// feed's, without a higher generation. A history ID less its generation identifies the group. A page without an epoch has no generation.
+// isOfAnotherGroup reports whether page is from a group, or a fork of the feed's group, that a revived home shard has
+// registered in place of the feed's, without a higher generation. A page without an epoch has no generation.
 func (f *feed) isOfAnotherGroup(page *wire.Page) bool {
-	return f.head != nil && page.Epoch != 0 && page.HistoryId != f.head.HistoryId && page.Generation <= f.head.Generation &&
-		page.HistoryId-page.Generation != f.head.HistoryId-f.head.Generation && f.manager.handler.HasRevivedHomeShard(f.key)
+	head := f.head
+	if head == nil || page.Epoch == 0 || page.HistoryId == head.HistoryId || page.Generation > head.Generation {
+		return false
+	}
+	isSuperseded := page.Generation < head.Generation && location.HaveSameGroup(page.HistoryId, page.Generation, head.HistoryId, head.Generation)
+	return !isSuperseded && f.manager.handler.HasRevivedHomeShard(f.key)
 }
 
 func (f *feed) advanceHead(page *wire.Page) bool {
