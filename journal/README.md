@@ -11,6 +11,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [formats.md](decisions/formats.md): the changes of disk format 3 and wire format 2, designed together.
 - [library-assumptions.md](decisions/library-assumptions.md): what the code assumes about `etcd/raft` and Pebble.
 - [design-pass.md](decisions/design-pass.md): faults that were found by reading the code and running the documented examples.
+- [explicit-states.md](decisions/explicit-states.md): the phases of a connection, one placement constraint, assertions in production, and the package of migrations.
 - [architecture-review.md](decisions/architecture-review.md): whether a newcomer can follow the code from the architecture page alone.
 
 ### Storage
