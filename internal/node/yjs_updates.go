@@ -166,7 +166,11 @@ func (n *node) saveYjsUpdates() {
 		n.logger.Error("release 0.3.0 would not find the unstored y-websocket updates", "error", err)
 	}
 	if unwritten := queue.TakeSnapshot(pending.ScopeUnwritten); unwritten.CountEntries() > 0 {
-		if err := n.writeYjsUpdates(unwritten); err != nil {
+		err := n.writeYjsUpdates(unwritten)
+		if errors.Is(err, storage.ErrDiskFull) {
+			err = n.writeSmallestYjsUpdates(unwritten)
+		}
+		if err != nil {
 			n.logger.Error("unstored y-websocket updates are lost", "connection_count", unwritten.CountEntries(), "error", err)
 			return
 		}
@@ -179,6 +183,22 @@ func (n *node) writeYjsUpdates(snapshot pending.Snapshot) error {
 	err := storage.WriteFile(n.platform.FS, n.getYjsUpdatesPath(), write)
 	if errors.Is(err, storage.ErrDiskFull) {
 		return n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), write)
+	}
+	return err
+}
+
+// writeSmallestYjsUpdates fills the reserve with the smallest entries, so that one client's paste does not cause the loss of every other client's updates.
+func (n *node) writeSmallestYjsUpdates(snapshot pending.Snapshot) (err error) {
+	// The file has a header of a variable size for each entry.
+	for limitBytes := yjsReserveBytes; limitBytes > 0; limitBytes /= 2 {
+		smallest := snapshot.SelectSmallest(limitBytes)
+		err = n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), func(file io.Writer) error { return smallest.WriteFile(n.storeCtx, file) })
+		if err == nil {
+			n.logger.Error("unstored y-websocket updates exceed the reserve, and are lost", "connection_count", snapshot.CountEntries()-smallest.CountEntries())
+		}
+		if !errors.Is(err, storage.ErrDiskFull) {
+			break
+		}
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -45,4 +46,27 @@ func TestReadErrorKeepsTheFileOfYjsUpdates(t *testing.T) {
 	require.NoError(t, os.Symlink(yjsUpdatesFileName, n.getYjsUpdatesPath()))
 	require.ErrorIs(t, n.importYjsUpdates(nil), syscall.ELOOP)
 	require.FileExists(t, n.getYjsUpdatesPath())
+}
+
+func TestLargeYjsUpdatesLeaveTheReserveToSmallOnes(t *testing.T) {
+	// The second size fits only without the headers of the file.
+	for _, pasteBytes := range []int{yjsReserveBytes, yjsReserveBytes - 20} {
+		n, queue := newNodeWithDirectory(t), pendingtest.NewStore().OpenQueue(t, capacitytest.NewLoop().Gate)
+		for _, update := range []string{"keystroke", strings.Repeat("x", pasteBytes), "key"} {
+			queue.Add(&pending.Entry{DocumentID: "notes", Accepted: [][]byte{[]byte(update)}})
+		}
+		require.NoError(t, n.getYjsReserve().Allocate())
+		require.NoError(t, n.writeSmallestYjsUpdates(queue.TakeSnapshot(pending.ScopeUnwritten)))
+		var saved []string
+		require.NoError(t, n.readYjsUpdates(func(entry *pending.Entry) { saved = append(saved, string(entry.Accepted[0])) }))
+		require.Equal(t, []string{"keystroke", "key"}, saved)
+	}
+}
+
+func TestDamagedFileOfYjsUpdatesIsDiscarded(t *testing.T) {
+	n, queue := newNodeWithDirectory(t), pendingtest.NewStore().OpenQueue(t, capacitytest.NewLoop().Gate)
+	require.NoError(t, os.WriteFile(n.getYjsUpdatesPath(), []byte("damaged content"), 0o600))
+	require.NoError(t, n.importYjsUpdates(queue))
+	require.Zero(t, queue.CountEntries())
+	require.NoFileExists(t, n.getYjsUpdatesPath())
 }

@@ -56,3 +56,9 @@ only the 1 MiB of `YJS_RESERVE` is saved. A reserve that covers every admitted w
 
 `TestUpdatesOfClientsThatHaveLeftSurviveRandomFaults` runs real gateways against Y.Docs in Node.js, over seeded orders of changes, connections, outages, lost acks, store failures, crashes and stops.
 `internal/gateway/yjs/pending` tests the schedule on an injected clock, and a crash at every write. Its `testdata` has a file that the binary of 0.3.0 wrote. `test/cluster/yjs_restart_test.go` uses separate processes.
+
+## Entries that exceed the reserve
+
+The first version wrote all unwritten entries into the reserve or none. So one paste of 1 MiB on a full disk also lost another client's keystroke, which
+`TestSmallUpdateSurvivesInTheReserveBesideOneThatExceedsIt` shows on real processes. A review of the deleted tests found it: 0.3.0 gave the reserve to interrupted
+updates before retained ones. The queue has no such classes, so the node keeps the smallest entries, which saves the most clients.

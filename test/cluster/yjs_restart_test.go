@@ -45,6 +45,23 @@ func TestLargeUpdateThatTheStoreCannotWriteSurvivesAStop(t *testing.T) {
 	knownbug.ExpectFailure(t, checkUpdateWithFaults(t, strings.Repeat("x", 1<<20), fillDisk, stopOnFullDisk))
 }
 
+func TestSmallUpdateSurvivesInTheReserveBesideOneThatExceedsIt(t *testing.T) {
+	t.Parallel()
+	var paster *websocket.Conn
+	dialAndFillDisk := func(t *testing.T, cluster *launcher.Cluster, stopping *launcher.Node) {
+		paster = dialNotes(t, stopping)
+		fillDisk(t, cluster, stopping)
+		// It lacks a dependency, so only the small update can advance the document.
+		writeBeforeSync(t, paster, yjs.StateVector{9: 1}, yjstest.EncodeInsertion(2, 0, strings.Repeat("x", 1<<20)))
+	}
+	require.NoError(t, checkUpdateWithFaults(t, "new", dialAndFillDisk, func(t *testing.T, cluster *launcher.Cluster, stopping *launcher.Node, leave func()) {
+		stopOnFullDisk(t, cluster, stopping, func() {
+			_ = paster.Close(websocket.StatusNormalClosure, "") // The node may close first.
+			leave()
+		})
+	}))
+}
+
 func cutPower(t *testing.T, _ *launcher.Cluster, stopping *launcher.Node, leave func()) {
 	leave()
 	require.NoError(t, stopping.CutPower())

@@ -200,7 +200,7 @@ func (q *Queue) TakeSnapshot(scope Scope) Snapshot {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	snapshot := Snapshot{queue: q}
-	for _, ticket := range slices.SortedFunc(maps.Values(q.tickets), func(a, b *Ticket) int { return cmp.Compare(a.id, b.id) }) {
+	for _, ticket := range slices.SortedFunc(maps.Values(q.tickets), compareTicketIDs) {
 		if scope == ScopeAll || ticket.unwritten != nil {
 			snapshot.tickets = append(snapshot.tickets, new(*ticket))
 		}
@@ -210,6 +210,20 @@ func (q *Queue) TakeSnapshot(scope Scope) Snapshot {
 
 // CountEntries returns the number of entries in the snapshot.
 func (s Snapshot) CountEntries() int { return len(s.tickets) }
+
+// SelectSmallest returns as many entries as have at most limitBytes of updates together.
+func (s Snapshot) SelectSmallest(limitBytes int) Snapshot {
+	selected := Snapshot{queue: s.queue}
+	for _, ticket := range slices.SortedFunc(slices.Values(s.tickets), func(a, b *Ticket) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) }) {
+		if limitBytes -= ticket.sizeBytes; limitBytes >= 0 {
+			selected.tickets = append(selected.tickets, ticket)
+		}
+	}
+	slices.SortFunc(selected.tickets, compareTicketIDs)
+	return selected
+}
+
+func compareTicketIDs(a, b *Ticket) int { return cmp.Compare(a.id, b.id) }
 
 // VisitEntries reads one entry at a time. It omits those that have been erased since.
 func (s Snapshot) VisitEntries(ctx context.Context, visit func(*Entry) error) error {
