@@ -106,9 +106,14 @@ func (e *Engine) applyEvidence(key string, record *wire.Record, source location.
 
 // UpdateForwardingPointer replaces the forwarding pointer of key, if there is one and it is older.
 func (e *Engine) UpdateForwardingPointer(key string, record *wire.Record) {
+	pointer := e.catalog.ReadForwardingPointer(key)
 	// A pointer to a deleted document tells replicas to erase it, which only a Removal may start.
-	if pointer := e.catalog.ReadForwardingPointer(key); pointer != nil && location.IsNewer(record, pointer) && !record.Configuration.Deleted &&
-		!location.IsUnregistered(pointer.Configuration, record) {
+	if pointer == nil || !location.IsNewer(record, pointer) || record.Configuration.Deleted {
+		return
+	}
+	// An owner of a later epoch may not have applied the deletion yet.
+	isDeleted := pointer.Configuration.Deleted && location.IsSameHistory(pointer.Configuration, record.Configuration)
+	if !isDeleted && !location.IsUnregistered(pointer.Configuration, record) {
 		e.catalog.WriteForwardingPointer(key, record)
 	}
 }

@@ -58,15 +58,22 @@ func TestTombstoneRefusesAGroupThatIsNotRegisteredAsLive(t *testing.T) {
 	c := newConflictFixture(t, true)
 	deletedOther := c.other.CloneVT()
 	deletedOther.Configuration.Deleted = true
-	for _, c.registered = range []*wire.Record{nil, c.pointer, c.base.Record(), deletedOther, deletedOther} {
+	requireRefusal := func(expectedPointer *wire.Record) {
 		require.Error(t, c.installReplica(c.other))
-		require.True(t, c.base.engine.catalog.FindRecord(c.base.key).Configuration.Deleted)
+		require.Equal(t, disk.Encode(expectedPointer), disk.Encode(c.base.engine.catalog.FindRecord(c.base.key)))
 	}
+	for _, c.registered = range []*wire.Record{nil, c.pointer, c.base.Record()} {
+		requireRefusal(c.pointer)
+	}
+	// The registered tombstone replaces the node's own at the first refusal, and causes the second.
+	c.registered = deletedOther
+	requireRefusal(deletedOther)
+	requireRefusal(deletedOther)
 }
 
 func TestHintOfAnEqualGenerationKeepsTheTombstone(t *testing.T) {
 	c := newConflictFixture(t, true)
-	for index, record := range []*wire.Record{c.other, c.other} {
+	for index, record := range []*wire.Record{c.other, c.base.Record().CloneVT(), c.other} {
 		record.Epoch = uint64(index) + 2
 		c.base.engine.UpdateForwardingPointer(c.base.key, record)
 	}
