@@ -53,9 +53,11 @@ func TestPlannedRestartResumesWithoutHomeShard(t *testing.T) {
 	s.cutOffHomeShard()
 	for _, site := range []string{"B", "A", "B"} {
 		s.stopSiteCleanly(site)
+		startedAt := s.Now()
 		s.getNode(site).Start()
 		s.runUntil(func() bool { return !s.isRecovering(site) })
-		require.Less(t, s.writeAt(site), time.Second)
+		s.writeAt(site)
+		require.Less(t, s.Now()-startedAt, time.Second)
 	}
 	s.healAndVerify()
 }

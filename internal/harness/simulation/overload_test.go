@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,57 +23,65 @@ func TestEachLoadSlowsASiteWithoutACollapse(t *testing.T) {
 			case "storm":
 				expectBrokenBounds(t, config, 1, "high latency afterwards")
 			case "creations":
-				requireSeedWithinBounds(t, config, 16, "low goodput")
-				expectBrokenBounds(t, config, 1, "low goodput")
-			case "repair":
-				requireSeedWithinBounds(t, config, 3, "high latency afterwards")
+				checkCreationGoodput(t, config)
 			default:
-				require.Empty(t, listBrokenBounds(t, config, 1))
+				_, bounds := runOverloadSeed(t, config, 1)
+				require.Empty(t, bounds)
 			}
 		})
 	}
 }
 
-// requireSeedWithinBounds requires that one of the first seedCount seeds meets every bound, and that those before it break
-// only knownBound. It is for a load in which an open bug shows in some seeds, and any change of timing selects others.
-func requireSeedWithinBounds(t *testing.T, config OverloadConfig, seedCount uint64, knownBound string) {
-	t.Helper()
-	for seed := uint64(1); seed <= seedCount; seed++ {
-		bounds := listBrokenBounds(t, config, seed)
+// maxOverloadSeedCount bounds the search for a seed with or without a known miss. About half of all seeds have
+// one, and each change of the protocol's timing selects another half.
+const maxOverloadSeedCount = 16
+
+// checkCreationGoodput runs seeds until one has met every bound and one has missed the goodput, which is a known
+// issue. No seed may break another bound. Seed 1 is near the bound, and may miss it only narrowly.
+func checkCreationGoodput(t *testing.T, config OverloadConfig) {
+	const knownGoodputFraction = 0.8
+	var symptom error
+	hasMetBounds := false
+	for seed := uint64(1); seed <= maxOverloadSeedCount && (!hasMetBounds || symptom == nil); seed++ {
+		load, bounds := runOverloadSeed(t, config, seed)
 		if len(bounds) == 0 {
-			return
+			hasMetBounds = true
+			continue
 		}
-		require.Equal(t, []string{knownBound}, bounds, "seed %d", seed)
+		require.Equal(t, []string{"low goodput"}, bounds, "seed %d", seed)
+		if seed == 1 {
+			require.Greater(t, load.Goodput, knownGoodputFraction*load.Capacity)
+		}
+		symptom = fmt.Errorf("seed %d: low goodput", seed)
 	}
-	require.Failf(t, "no seed meets every bound", "all %d seeds break %q", seedCount, knownBound)
+	require.True(t, hasMetBounds, "all %d seeds miss the goodput", maxOverloadSeedCount)
+	knownbug.ExpectFailure(t, symptom)
 }
 
-// listBrokenBounds runs seed, which may violate no invariant but I10.
-func listBrokenBounds(t *testing.T, config OverloadConfig, seed uint64) []string {
+// runOverloadSeed requires that seed violates no invariant but I10.
+func runOverloadSeed(t *testing.T, config OverloadConfig, seed uint64) (load *LoadReport, brokenBounds []string) {
 	t.Helper()
 	result := config.RunSeed(seed, nil)
 	t.Log(result.Load)
 	require.Positive(t, result.Load.Goodput)
 	if result.Violation == nil {
-		return nil
+		return result.Load, nil
 	}
 	require.Equal(t, "I10 overload", result.Violation.Kind, result.Violation)
 	_, bounds, _ := strings.Cut(result.Violation.Detail, ": ")
-	return strings.Split(bounds, ", ")
+	return result.Load, strings.Split(bounds, ", ")
 }
 
-// expectBrokenBounds requires that firstSeed breaks no bounds but knownBounds, and expects it or a later seed to break one.
-// About half of all seeds do, and each change of the protocol's timing selects another half.
+// expectBrokenBounds requires that firstSeed breaks no bounds but knownBounds, and expects it or a later seed to break one of those.
 func expectBrokenBounds(t *testing.T, config OverloadConfig, firstSeed uint64, knownBounds ...string) {
 	t.Helper()
-	const maxSeedCount = 16
 	var symptom error
-	for seed := firstSeed; seed < firstSeed+maxSeedCount && symptom == nil; seed++ {
-		bounds := listBrokenBounds(t, config, seed)
+	for seed := firstSeed; seed < firstSeed+maxOverloadSeedCount && symptom == nil; seed++ {
+		_, bounds := runOverloadSeed(t, config, seed)
 		if seed == firstSeed {
 			require.Subset(t, knownBounds, bounds)
 		}
-		if len(bounds) > 0 {
+		if slices.ContainsFunc(bounds, func(bound string) bool { return slices.Contains(knownBounds, bound) }) {
 			symptom = fmt.Errorf("seed %d: %s", seed, strings.Join(bounds, ", "))
 		}
 	}
