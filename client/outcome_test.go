@@ -65,6 +65,30 @@ func TestEndOfASessionIsNoRefusalOfAnUnansweredEdit(t *testing.T) {
 	}
 }
 
+func TestExpiredTokensAfterAnUnansweredEditHaveUnknownOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dials := startScriptedClientWithConfig(t, client.Config{Token: func(context.Context, string) (string, error) { return "cached", nil }})
+		session := openSession(t, c, "notes", client.SessionOptions{})
+		submitEdit(t, session, "x")
+		conn := acceptConnection(dials)
+		sendFrame(conn, newOpened(takeLastMessage(conn).Id, 0))
+		conn.Close()
+		conn = acceptConnection(dials)
+		for {
+			select {
+			case message := <-conn.received:
+				if message.GetOpen() != nil {
+					sendFrame(conn, newClosed(message.Id, protocol.CodeTokenExpired))
+				}
+			case <-session.Done():
+				require.Equal(t, protocol.CodeTokenExpired, client.GetErrorCode(session.Err()))
+				require.ErrorIs(t, session.Err(), client.ErrOutcomeUnknown)
+				return
+			}
+		}
+	})
+}
+
 func TestTokenFailureAfterAnUnansweredRequestHasUnknownOutcome(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, gateway.Config{}, "paris")

@@ -19,6 +19,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/serving/mailbox"
 )
 
 // storeYjsEdits leaves a Yjs document as a writer does whose node has crashed.
@@ -125,6 +126,53 @@ func TestEditorAppendsDuringASlowMerge(t *testing.T) {
 	}
 }
 
+func TestReadersGetNoDeletedTextDuringASlowErasure(t *testing.T) {
+	for _, openFields := range []string{"editor: true", "editor: false"} {
+		f := startGateway(t, gateway.Config{})
+		f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+		release := f.holdSnapshots()
+		require.NotContains(t, f.readFirstPage(openFields).String(), "secret")
+		release()
+		f.waitForErasure()
+	}
+}
+
+func TestReadSucceedsIfItsOwnerLearnsOfAnEditorDuringTheMerge(t *testing.T) {
+	f, readCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetRead() != nil {
+			response := execute()
+			response.Page.HasNoEditor = readCount.Add(1) == 1
+			done(response)
+		}
+	})
+	require.NotContains(t, f.readPage("limit: 1").String(), "secret")
+}
+
+func TestReadSucceedsAfterAMergeThatOutlastsTheMailboxLimit(t *testing.T) {
+	t.Parallel()
+	f, readCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a secret"), yjstest.EncodeDeletion(1, 2, 6))
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		switch {
+		case request.GetElapsed() >= mailbox.MaxWait:
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "a node's mailbox refuses this request"))
+		case request.GetRead() != nil && readCount.Add(1) == 2:
+			time.AfterFunc(mailbox.MaxWait+200*time.Millisecond, func() { f.service.Run(func() { done(execute()) }) })
+		default:
+			done(execute())
+		}
+	})
+	startedAt := time.Now()
+	outcome, _ := f.sendRaw("GET /v1/docs/notes?limit=1", "")
+	require.Greater(t, time.Since(startedAt), mailbox.MaxWait, "the merge was not delayed")
+	// A slow machine may reach the request's deadline.
+	if outcome != "503 unavailable" || time.Since(startedAt) < 4*time.Second {
+		require.Contains(t, outcome, "200")
+	}
+}
+
 func TestEditorRepeatsAFailedMerge(t *testing.T) {
 	f, readCount := startGateway(t, gateway.Config{}), &atomic.Int64{}
 	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, "a "), yjstest.EncodeInsertion(1, 2, "secret"), yjstest.EncodeDeletion(1, 2, 6))
@@ -220,20 +268,35 @@ func TestResumedEditorGetsNoDeletedText(t *testing.T) {
 }
 
 func TestResumedEditorOnASlowLinkGetsItsAckSoonAfterAnErasure(t *testing.T) {
-	const documentBytes = 2_000_000
+	require.Less(t, measureBytesBeforeAck(t, formatStateVector(yjs.StateVector{1: resumedDocumentBytes})), 1000)
+}
+
+func TestResumedPlainSessionOnASlowLinkGetsItsAckSoonAfterAnErasure(t *testing.T) {
+	// A link of 1 Mbit/s carries maxBytes in the 10 s of P5.
+	const maxBytes = 1_250_000
+	var symptom error
+	if receivedBytes := measureBytesBeforeAck(t, ""); receivedBytes > maxBytes {
+		symptom = fmt.Errorf("%d bytes precede the ack, although the editor missed only two small edits", receivedBytes)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+const resumedDocumentBytes = 2_000_000
+
+// measureBytesBeforeAck resumes an editor that has missed an insertion and its deletion, with the further fields openFields.
+func measureBytesBeforeAck(t *testing.T, openFields string) int {
 	f := startGateway(t, gateway.Config{})
-	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, strings.Repeat("x", documentBytes)),
-		yjstest.EncodeInsertion(1, documentBytes, "secret"), yjstest.EncodeDeletion(1, documentBytes, 6))
+	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, strings.Repeat("x", resumedDocumentBytes)),
+		yjstest.EncodeInsertion(1, resumedDocumentBytes, "secret"), yjstest.EncodeDeletion(1, resumedDocumentBytes, 6))
 	f.readPage("")
 	f.waitForErasure()
 	editor, received := f.dialSocket(), &bytes.Buffer{}
 	editor.input = io.TeeReader(editor.input, received)
-	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1 ` +
-		formatStateVector(yjs.StateVector{1: documentBytes}) + `}`)
+	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1 ` + openFields + `}`)
 	require.EqualValues(t, 3, readUntil(editor, (*protocol.ServerMessage).GetPage).Snapshot.GetSeq())
 	editor.sendMessages(`id: 1 append {first_client_seq: 1 edits: "\0\0"}`)
 	require.Nil(t, editor.readResult().Error)
-	require.Less(t, received.Len(), 1000)
+	return received.Len()
 }
 
 func TestResumedEditorGetsNoMapValueThatLostToAnEarlierEdit(t *testing.T) {

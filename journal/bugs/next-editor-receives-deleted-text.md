@@ -71,3 +71,4 @@ and the crash and the slow link for providers. The tests of those three are ordi
 
 The crash remains for reads and plain sessions, which must return a live writer's edits unchanged and cannot tell a silent writer from a crashed one.
 `TestPlainSessionGetsNoDeletedTextBeforeTheOwnerNoticesACrash` is expected to fail. A plain session that has missed deleted content still downloads the whole document, as after any compaction.
+`TestResumedPlainSessionOnASlowLinkGetsItsAckSoonAfterAnErasure` is expected to fail.

@@ -35,7 +35,7 @@ in one of three runs, and it blocks the event loop whenever a flush takes longer
 
 ## Tests
 
-`TestCommitWaitsForAHungSyncAtTheQueueLimit` in `internal/storage`. `TestFollowerWithASlowDiskStaysWithinASmallMemoryBudget` in `test/cluster` is allowed to fail.
+`TestCommitWaitsForAHungSyncAtTheQueueLimit` in `internal/storage`. `TestMemtablesBehindASlowFlushFitASmallMemoryBudget` is expected to fail. It replaces a test on real processes, whose result varied.
 
 That test read a process's RSS, so a pass proved nothing. `TestMemtablesBehindASlowFlushFitASmallMemoryBudget` in `internal/storage` replaced it: it holds the flushes, counts the bytes
 that the store still accepts, and is expected to fail. A fix should also be measured with the RSS of a real follower, as above.

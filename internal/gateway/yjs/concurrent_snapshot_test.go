@@ -88,7 +88,13 @@ func TestCompactionFailsIfNoConcurrentSnapshotCoversItsEdits(t *testing.T) {
 func TestReadGetsNoDeletedTextBesideConcurrentSnapshots(t *testing.T) {
 	for _, snapshotSeq := range []uint64{1, 2} {
 		t.Run(strconv.FormatUint(snapshotSeq, 10), func(t *testing.T) {
-			require.NotContains(t, startFixtureWithConcurrentSnapshots(t, snapshotSeq).readServedText(), "secret")
+			f := startFixtureWithConcurrentSnapshots(t, snapshotSeq)
+			require.NotContains(t, f.readServedText(), "secret")
+			if snapshotSeq == 1 { // No concurrent snapshot erases the text, so the node must try again.
+				f.waitUntil("the erasure has lost to a snapshot", func() bool { return f.service.ReadAll(documentID).Snapshot != nil })
+				f.service.SetInterceptor(nil)
+			}
+			f.waitUntil("the text is erased", func() bool { return !strings.Contains(f.readStoredText(), "secret") })
 		})
 	}
 }

@@ -197,6 +197,9 @@ func TestHeldChangeWaitsForTheOfflineEditsAcrossRestarts(t *testing.T) {
 			f.sendAndLeave(yjs.StateVector{1: 4}, change)
 			f = f.startOnStore(f.crashGateway(), gateway.Config{})
 			f.waitForRelease()
+			isolation := wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "injected")
+			f = f.startOnStore(f.stopGateway(), gateway.Config{CheckHealth: func() *wire.Error { return isolation }})
+			time.Sleep(settleDelay)
 			f = f.startOnStore(f.stopGateway(), gateway.Config{})
 			f.waitForRelease()
 			require.EqualValues(t, 1, f.service.ReadAll(documentID).Seq)
@@ -228,6 +231,30 @@ func TestStopSavesTheUpdatesBehindAFullWindow(t *testing.T) {
 	f.service.SetInterceptor(nil)
 	f.startOnStore(store, gateway.Config{}).waitUntilEmpty()
 	require.Equal(t, compactUpdates(updates), f.mergeStored())
+}
+
+func TestStopDuringTheReleaseOfManyEntriesKeepsTheRest(t *testing.T) {
+	const entryCount, storedCount, textBytes = 64, 3, 32 << 10
+	f, appendCount := startFixture(t, gateway.Config{}), &atomic.Int64{}
+	f.postEdits(storedEdit)
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if len(request.GetAppend().GetEdits()) > 0 && appendCount.Add(1) > storedCount {
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "injected"))
+		} else {
+			done(execute())
+		}
+	})
+	expected := [][]byte{storedEdit}
+	for index := range entryCount {
+		update := encodeInsertion(1, 3+index*textBytes, strings.Repeat("x", textBytes))
+		expected = append(expected, update)
+		require.NoError(t, f.queue.Import(t.Context(), &pending.Entry{DocumentID: documentID, Backlog: pending.Backlog{Held: [][]byte{update}}}))
+	}
+	f.waitUntil("an append fails", func() bool { return appendCount.Load() > storedCount })
+	store := f.stopGateway()
+	f.service.SetInterceptor(nil)
+	f.startOnStore(store, gateway.Config{}).waitUntilEmpty()
+	require.Equal(t, compactUpdates(expected), f.mergeStored())
 }
 
 // fillDocument refuses each edit of at least limitBytes, and as an owner does the later ones of its client ID.

@@ -140,6 +140,10 @@ func TestHeldChangeIsStoredAlthoughItsDocumentDoesNotLoadInTime(t *testing.T) {
 	holdWithoutRoomMemory(t, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/2)))
 }
 
+func TestHeldChangeIsStoredInADocumentThatFitsOnlyWithoutHeadroom(t *testing.T) {
+	holdWithoutRoomMemory(t, encodeInsertion(2, 0, strings.Repeat("x", smallBudgetBytes/8)))
+}
+
 func TestHeldChangeIsStoredInADocumentThatExceedsTheWholeBudget(t *testing.T) {
 	var edits [][]byte
 	for index := range 16 {

@@ -262,3 +262,37 @@ func TestNewerDocumentKeepsItsIDAfterARestartBeforeTheSecondRevival(t *testing.T
 
 	c.requireEditsAtAllNodes("new")
 }
+
+// Release 0.2.0 did not name the group that a restore replaced, so the second restore does not name the registered one.
+func TestSecondRestoreReplacesTheGroupThatALegacyRestoreReplaced(t *testing.T) {
+	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
+	areas := c.listAreasWithoutShard()
+	loseDocument := func() {
+		c.RunFor(time.Minute)
+		lost := c.listHolders()
+		c.detachDisks(lost)
+		c.declareNodesLost(lost)
+	}
+	c.appendEdits(areas[0], 1, "saved")
+	loseDocument()
+	rollBack := c.prepareShardRollback()
+	require.Nil(t, c.submitRequest(areas[1], newRestoreRequest(1, "saved")).Error)
+	loseDocument()
+	require.Nil(t, c.submitRequest(areas[2], newRestoreRequest(2, "saved")).Error)
+	c.appendEdits(areas[2], 2, "later")
+	c.RunFor(time.Minute)
+	holders := c.listHolders()
+	for _, node := range holders {
+		node.Do(func() {
+			state := getFabric(node).Engine().Catalog().FindState(key).CloneVT()
+			state.Record.Configuration.ReplacedGroupIds = state.Record.Configuration.ReplacedGroupIds[1:]
+			node.Environment().Disk.Set(disk.TableReplicaState.Key(key), disk.Encode(state))
+		})
+	}
+	c.syncDisks(holders)
+	rollBack()
+	c.restartRemainingNodes(nil)
+	c.reviveHomeShard()
+	c.RunFor(time.Minute)
+	c.requireEditsAtAllNodes("saved", "later")
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending/pendingtest"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
@@ -40,6 +41,7 @@ type fixture struct {
 	now      time.Time
 	service  *servicetest.Service
 	store    *pendingtest.Store
+	loop     *capacitytest.Loop
 	queue    *pending.Queue
 	releaser *pending.Releaser
 	canPark  bool
@@ -50,7 +52,7 @@ type fixture struct {
 
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, now: time.UnixMilli(1e12), service: servicetest.New(t), answer: func(*wire.Request) *wire.Response { return nil }}
+	f := &fixture{t: t, now: time.UnixMilli(1e12), service: servicetest.New(t), loop: capacitytest.NewLoop(), answer: func(*wire.Request) *wire.Response { return nil }}
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
 		if request.GetAppend().GetSubject() != "other" {
 			f.requests = append(f.requests, request)
@@ -68,7 +70,7 @@ func startFixture(t *testing.T) *fixture {
 
 func (f *fixture) openQueue(store *pendingtest.Store) {
 	queue, err := pending.Open(f.t.Context(), pending.Config{
-		Store: store, Gate: capacitytest.NewLoop().Gate, Now: func() time.Time { return f.now }, Logger: slog.New(slog.DiscardHandler),
+		Store: store, Gate: f.loop.Gate, Now: func() time.Time { return f.now }, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f.t, err)
 	f.store, f.queue = store, queue
@@ -303,6 +305,45 @@ func TestEntryWithoutDiskSpaceIsWrittenOnceThereIsSome(t *testing.T) {
 	require.Equal(t, 1, f.queue.CountEntries())
 }
 
+func TestStoreErrorAtAnyStepOfAnAttemptLosesNoEntry(t *testing.T) {
+	f := startFixture(t)
+	f.addHeld(3, offlineEdit)
+	for operationCount := 0; f.queue.CountEntries() > 0; operationCount++ {
+		f.store.FailAfter(operationCount)
+		f.runFor(time.Minute)
+	}
+	require.Equal(t, [][]byte{storedEdit, offlineEdit}, f.listEdits())
+	require.Empty(t, f.store.ReadContent())
+}
+
+func TestEntriesAndDocumentsBeyondTheBudgetAreReadOneAtATime(t *testing.T) {
+	const documentCount, textBytes = 16, 256 << 10
+	f, text := startFixture(t), strings.Repeat("x", textBytes)
+	f.loop.SetMemory(4*textBytes, 0)
+	f.openQueue(f.store)
+	addEntries := func(client int) {
+		for index := range documentCount {
+			require.NoError(t, f.queue.Import(t.Context(), &pending.Entry{DocumentID: fmt.Sprint(index), Accepted: [][]byte{encodeInsertion(client, 0, text)}}))
+		}
+	}
+	addEntries(1)
+	f.runFor(time.Second)
+	addEntries(2)
+	f.openQueue(f.store.Crash(0))
+	require.Zero(t, f.loop.GetReservedBytes(admission.Read), "a start reads no updates")
+
+	var peakBytes int
+	f.answer = func(*wire.Request) *wire.Response {
+		time.Sleep(time.Millisecond) // The other attempts get time to start their reads.
+		peakBytes = max(peakBytes, f.loop.GetReservedBytes(admission.Background))
+		return nil
+	}
+	f.runFor(time.Second)
+	require.Zero(t, f.queue.CountEntries(), "one round of attempts stores every entry")
+	require.Greater(t, peakBytes, textBytes)
+	require.Less(t, peakBytes, 3*textBytes, "one entry and one document")
+}
+
 func readFile(data []byte) (entries []*pending.Entry, err error) {
 	err = pending.ReadFile(bytes.NewReader(data), int64(len(data)), func(entry *pending.Entry) { entries = append(entries, entry) })
 	return entries, err
@@ -319,9 +360,13 @@ func TestFileYieldsItsEntriesUnchangedOrNone(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, entries)
 	for index := range file.Len() {
-		damaged := bytes.Clone(file.Bytes())
-		damaged[index] ^= 1 << (index % 8)
-		for _, data := range [][]byte{damaged, file.Bytes()[:index]} {
+		variants := [][]byte{file.Bytes()[:index]}
+		for bit := range 8 {
+			damaged := bytes.Clone(file.Bytes())
+			damaged[index] ^= 1 << bit
+			variants = append(variants, damaged)
+		}
+		for _, data := range variants {
 			entries, err = readFile(data)
 			require.Empty(t, entries)
 			if len(data) != 4 { // Four zeros are a file without entries.
