@@ -30,6 +30,11 @@ class Application {
     this.provider.on("warning", ({ code }) => this.warningCodes.push(code));
   }
 
+  /** Adds an instance of the subdocument `guid` to the provider's Y.Doc, under `key`. */
+  addSubdocument(key: string, guid: string): Y.Doc {
+    return this.provider.doc.getMap<Y.Doc>("pages").set(key, new Y.Doc({ guid }));
+  }
+
   /** Returns the text of `documentId` as a y-websocket client of the nearest site gets it. */
   async readThroughNearestSite(urls: string[], documentId: string): Promise<string> {
     const url = await findNearestUrl(urls, { documentId });
