@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
 )
@@ -80,6 +81,24 @@ func TestReplicasOfOneNodeHasNoEffect(t *testing.T) {
 	c.RunFor(30 * time.Second)
 	require.EqualValues(t, 3*40, c.countAllocatedReplicas())
 	require.EqualValues(t, 3, c.collectStatus().TargetReplicas)
+}
+
+// Owners of release 0.3.0 follow the highest setting, and would undo any other owner's repairs.
+func TestHighestReplicasSettingCountsUntilTheFinalization(t *testing.T) {
+	t.Parallel()
+	c := startSites(&cluster{t: t, replicaCount: 3, startsUnfinalized: true}, 6, farRTT)
+	c.replicaCount = 5
+	c.restartNodes(c.Nodes()[:1])
+	c.storeClosedDocuments(40)
+	c.RunFor(30 * time.Second)
+	require.Equal(t, 5*40, countDocumentReplicas(c.Nodes()...))
+
+	node := c.Nodes()[0]
+	node.Do(func() {
+		testbed.GetFabric(node).Operations().FinalizeUpgrade(func(err error) { require.NoError(t, err) })
+	})
+	c.RunFor(time.Minute)
+	require.Equal(t, 3*40, countDocumentReplicas(c.Nodes()...))
 }
 
 func TestMoveKeepsTheVoterCountWhileSettingsDiffer(t *testing.T) {
