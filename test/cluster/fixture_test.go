@@ -51,11 +51,16 @@ func TestClientsThatTheSecondReleaseForgotAreRebuilt(t *testing.T) {
 	for _, edit := range []struct {
 		clientID               string
 		clientSeq, expectedSeq int
-	}{{"idle", 1, 3}, {"idle", 3, 5}, {"creator", 1, 1}, {"restarted", 1, 16607}, {"idle", 4, 16608}, {"new", 1, 16609}} {
+	}{{"idle", 1, 3}, {"idle", 3, 5}, {"restarted", 1, 16607}, {"idle", 4, 16608}, {"new", 1, 16609}} {
 		var reply ack
 		retryRequest(t, http.MethodPost, formatURL(edit.clientID, edit.clientSeq), fmt.Sprint(edit.clientID, edit.clientSeq), &reply)
 		require.Equal(t, edit.expectedSeq, reply.Seq, "%v", edit)
 	}
+	// This edit has the 8 bytes of a digest and is under the snapshot, so its receipt could be that of a large edit too.
+	require.ErrorContains(t, sendWithRetries(t.Context(), http.MethodPost, formatURL("creator", 1), "creator1", nil), "already_applied")
+	var reply ack
+	retryRequest(t, http.MethodPost, formatURL("creator", 2), "creator2", &reply)
+	require.Equal(t, 16610, reply.Seq)
 	require.ErrorContains(t, sendWithRetries(t.Context(), http.MethodPost, formatURL("compacted", 1)+"&known_seq=1", "compacted1", nil), "client_expired")
 }
 
