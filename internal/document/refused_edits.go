@@ -13,7 +13,7 @@ import (
 // earlier attempt exists. So every refusal that a later state could overturn needs a fence. Raising the count of all
 // appends would let one faulty client delay every editor, so this fence excludes only the refused client_seq.
 
-// maxRefusedEditCount bounds FenceCounts.RefusedEdits. An evicted entry fences every HTTP append, once for each gateway.
+// maxRefusedEditCount bounds FenceCounts.RefusedEdits. An evicted entry fences every HTTP append whose gateway has an older count.
 const maxRefusedEditCount = 64
 
 // isRepeatedByClient reports whether request, which may be nil, is an HTTP append with a client_id.

@@ -75,6 +75,30 @@ func TestRefusedAppendFencesNoOtherEdit(t *testing.T) {
 	require.Nil(t, s.appendAt("F", "writer", 1))
 }
 
+// Between two attempts of the writer, more refusals arrive than the document lists. The count that each 503 brings to G is
+// therefore below the evicted one at the next attempt.
+func TestWriterProceedsWhileAnotherClientIsRefusedContinuously(t *testing.T) {
+	s := newScript(t)
+	s.writeAt("G")
+	nextRefusedSeq := uint64(2)
+	var failure *wire.Error
+	for range 10 {
+		for range 100 {
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, s.appendAt("A", "faulty", nextRefusedSeq).GetCode())
+			nextRefusedSeq++
+		}
+		if failure = s.appendAt("G", "writer", 1); failure == nil {
+			break
+		}
+		require.Contains(t, failure.GetMessage(), "earlier attempt of a refused append")
+	}
+	var symptom error
+	if failure != nil {
+		symptom = errors.New("10 attempts of an append that was never refused got unavailable")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
 // A document that does not exist has no log for a fence.
 func TestStartedAttemptHasNoEffectAfterAMissingDocumentRefusesItsRepetition(t *testing.T) {
 	s := newEmptyScript(t, newScriptConfig())
