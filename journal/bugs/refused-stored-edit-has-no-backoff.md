@@ -9,3 +9,5 @@
 **Not fixed.** This needs [the fix for aborted jobs](stored-edits-wait-after-reconnects.md) too, or every reconnect would double the interval. A trial change of both kept the entries of running jobs. It passed the test, but was too late for the release and was not run on a real cluster.
 
 **Test.** "the interval grows if a scan runs during each refused attempt" in `sdk/typescript/test/stored-edit-retries.test.ts`, expected to fail.
+
+**Outcome.** Fixed in 0.4.0: a scan keeps the intervals of the documents that have a running attempt. The test passes as an ordinary one. The upload was not measured again.

@@ -9,3 +9,5 @@
 **Not fixed.** A trial change backed off only at the end of a job that was not aborted. It passed the test, but was too late for the release and was not run on a real cluster.
 
 **Test.** "an attempt that a disconnect aborts does not delay the next" in `sdk/typescript/test/stored-edit-retries.test.ts`, expected to fail.
+
+**Outcome.** Fixed in 0.4.0: the interval grows at the end of an attempt, unless a disconnect has aborted it. The test passes as an ordinary one. The outage was not repeated on a real cluster.

@@ -24,6 +24,13 @@ export function getNextRetryIntervalMs(intervalMs: number): number {
   return Math.min(2 * intervalMs, MAX_RETRY_INTERVAL_MS);
 }
 
+/** When the background may try a queue again, and the interval after that attempt. */
+interface Retry {
+  documentId: string;
+  dueAt: number;
+  intervalMs: number;
+}
+
 type ReportFailure = (cause: unknown) => void;
 
 /** The options of StoredEdits.resendQueues. */
@@ -53,7 +60,7 @@ export class StoredEdits {
   /** The documents whose edits are being sent in the background. */
   private readonly jobs = new Map<string, AbortController>();
   /** When each queue of the last scan may be tried again. */
-  private retries = new Map<string, { documentId: string; dueAt: number; intervalMs: number }>();
+  private retries = new Map<string, Retry>();
   /**
    * Takes the updates of a YjsProvider that `store` cannot. Other edits never go there: an application without a store
    * submits them again itself, which would apply them twice.
@@ -247,12 +254,16 @@ export class StoredEdits {
   }
 
   private async scanStore(signal: AbortSignal, reportFailure: ReportFailure): Promise<void> {
+    // The listing omits the queues that a job has claimed, and they must keep their intervals.
+    const busyIds = new Set(this.jobs.keys());
     const queues = await this.listAllQueues(reportFailure);
     if (signal.aborted) return;
     const previousRetries = this.retries;
-    this.retries = new Map();
+    this.retries = new Map(
+      [...previousRetries].filter(([, { documentId }]) => busyIds.has(documentId)),
+    );
     const now = performance.now();
-    const dueDocumentIds = new Set<string>();
+    const dueRetriesById = new Map<string, Retry[]>();
     for (const { documentId, clientId } of queues) {
       const key = JSON.stringify([documentId, clientId]);
       const retry = previousRetries.get(key) ?? {
@@ -262,14 +273,19 @@ export class StoredEdits {
       };
       this.retries.set(key, retry);
       if (retry.dueAt > now || this.jobs.has(documentId)) continue;
-      retry.dueAt = now + retry.intervalMs;
-      retry.intervalMs = getNextRetryIntervalMs(retry.intervalMs);
-      dueDocumentIds.add(documentId);
+      dueRetriesById.set(documentId, [...(dueRetriesById.get(documentId) ?? []), retry]);
     }
-    for (const documentId of dueDocumentIds) void this.runJob(documentId, signal);
+    for (const [documentId, retries] of dueRetriesById)
+      void this.runJob(documentId, retries, signal);
   }
 
-  private async runJob(documentId: string, connectionSignal: AbortSignal): Promise<void> {
+  /** Makes one attempt, and then delays the next of `retries` unless a disconnect has aborted it. */
+  private async runJob(
+    documentId: string,
+    retries: Retry[],
+    connectionSignal: AbortSignal,
+  ): Promise<void> {
+    const startedAt = performance.now();
     const controller = new AbortController();
     const { signal } = controller;
     // A disconnected client releases the queues, because another tab may still be connected.
@@ -282,6 +298,10 @@ export class StoredEdits {
       if (hasErrorCode(error, "deleted")) await this.eraseDocument(documentId);
       else if (!signal.aborted) this.context.reportWarning(error as Error);
     } finally {
+      for (const retry of connectionSignal.aborted ? [] : retries) {
+        retry.dueAt = startedAt + retry.intervalMs;
+        retry.intervalMs = getNextRetryIntervalMs(retry.intervalMs);
+      }
       this.jobs.delete(documentId);
       controller.abort();
     }

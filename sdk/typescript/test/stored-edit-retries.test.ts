@@ -56,13 +56,13 @@ function createSlowAttempts(durationMs: number, hidesQueue: boolean) {
   return { attemptTimes, runConnection };
 }
 
-test.fails("an attempt that a disconnect aborts does not delay the next", async () => {
+test("an attempt that a disconnect aborts does not delay the next", async () => {
   const { attemptTimes, runConnection } = createSlowAttempts(60_000, false);
   for (let index = 0; index < 5; index++) await runConnection(1500);
   expect(attemptTimes).toEqual([0, 1500, 3000, 4500, 6000]);
 });
 
-test.fails("the interval grows if a scan runs during each refused attempt", async () => {
+test("the interval grows if a scan runs during each refused attempt", async () => {
   const { attemptTimes, runConnection } = createSlowAttempts(3000, true);
   await runConnection(70_000);
   expect(attemptTimes).toEqual([0, 4000, 8000, 16_000, 32_000, 64_000]);
