@@ -90,7 +90,8 @@ func (s *Split) ExecuteFenced(attempt Attempt) {
 func (s *Split) refuseIfFenced(attempt Attempt) bool {
 	request, counts := attempt.Request, s.getFenceCounts()
 	switch {
-	case request.FenceCount < findRefusalCount(counts, request.GetAppend()):
+	case request.FenceCount < s.pipeline.findRefusalCount(request.GetAppend()):
+		s.pipeline.refusalBounds.add(request.GetAppend().ClientId, getAppendCount(counts))
 		// The gateway would repeat a fenced attempt, but only the client knows whether it still wants this edit.
 		s.refuseAttempt(attempt, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the request may be an earlier attempt of a refused append with client_seq %d; repeat it if it is not", request.GetAppend().FirstClientSeq))
@@ -113,7 +114,7 @@ func (s *Split) finishAppend(attempt Attempt, response *wire.Response) {
 	case mayBeAccepted && s.pipeline != nil && s.refuseIfFenced(attempt):
 		// Another attempt has raised a fence while this refusal waited. It may give the final answer, so this one must not run again.
 	case mayBeAccepted && attempt.IsFinalized && isRepeatedByClient(edits) && dependsOnDocument(response.Error):
-		s.executeAfterFence(attempt, func(counts *wire.FenceCounts, next uint64) { recordRefusal(counts, edits, next) }, false)
+		s.executeAfterFence(attempt, func(counts *wire.FenceCounts, next uint64) { s.pipeline.recordRefusal(counts, edits, next) }, false)
 	case mayBeAccepted && attempt.Request.HasAbandonedAttempt:
 		s.executeAfterFence(attempt, func(counts *wire.FenceCounts, next uint64) { counts.Appends = next }, false)
 	default:

@@ -39,8 +39,9 @@ type pipeline struct {
 	// contention is nil until a conditional append fails.
 	contention *contention
 	// staging is nil unless a large snapshot or edit is being written.
-	staging *staging
-	pacer   proposalPacer
+	staging       *staging
+	pacer         proposalPacer
+	refusalBounds refusalBounds
 	// rebuild is nil unless requests wait for client windows to be rebuilt.
 	rebuild *windowRebuild
 	// index is nil until the owner needs to know the document's Yjs elements.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -13,8 +14,41 @@ import (
 // earlier attempt exists. So every refusal that a later state could overturn needs a fence. Raising the count of all
 // appends would let one faulty client delay every editor, so this fence excludes only the refused client_seq.
 
-// maxRefusedEditCount bounds FenceCounts.RefusedEdits. An evicted entry fences every HTTP append whose gateway has an older count.
-const maxRefusedEditCount = 64
+const (
+	// maxRefusedEditCount bounds FenceCounts.RefusedEdits. An evicted entry fences every HTTP append whose gateway
+	// has an older count, unless refusalBounds knows the client.
+	maxRefusedEditCount  = 64
+	maxRefusalBoundCount = 4096
+)
+
+// refusalBounds holds, for each client that the fence has excluded, a count that none of its refusals exceeds.
+// The excluded attempt brings that count to its gateway, so the client's next attempts pass however many refusals of
+// other clients are evicted meanwhile. The bounds last for one ownership. Losing one costs its client a retry.
+type refusalBounds struct {
+	counts *simplelru.LRU[uint64, uint64]
+}
+
+func (b *refusalBounds) add(clientID string, count uint64) {
+	if b.counts == nil {
+		b.counts, _ = simplelru.NewLRU[uint64, uint64](maxRefusalBoundCount, nil)
+	}
+	if key := xxhash.Sum64String(clientID); !b.counts.Contains(key) {
+		b.counts.Add(key, count)
+	}
+}
+
+func (b *refusalBounds) get(clientID string) (count uint64, isKnown bool) {
+	if b.counts == nil {
+		return 0, false
+	}
+	return b.counts.Get(xxhash.Sum64String(clientID))
+}
+
+func (b *refusalBounds) remove(clientID string) {
+	if b.counts != nil {
+		b.counts.Remove(xxhash.Sum64String(clientID))
+	}
+}
 
 // isRepeatedByClient reports whether request, which may be nil, is an HTTP append with a client_id.
 func isRepeatedByClient(request *wire.Append) bool {
@@ -47,17 +81,22 @@ func findRefusalIndex(counts *wire.FenceCounts, request *wire.Append) int {
 }
 
 // findRefusalCount returns the lowest count with which request cannot precede a refusal of its edit.
-func findRefusalCount(counts *wire.FenceCounts, request *wire.Append) uint64 {
+func (p *pipeline) findRefusalCount(request *wire.Append) uint64 {
+	counts := p.state.FenceCounts
 	if !isRepeatedByClient(request) {
 		return 0
 	}
 	if index := findRefusalIndex(counts, request); index >= 0 {
 		return counts.RefusedEdits[index].Count
 	}
+	if bound, isKnown := p.refusalBounds.get(request.ClientId); isKnown {
+		return min(bound, counts.GetEvictedRefusal())
+	}
 	return counts.GetEvictedRefusal()
 }
 
-func recordRefusal(counts *wire.FenceCounts, request *wire.Append, count uint64) {
+func (p *pipeline) recordRefusal(counts *wire.FenceCounts, request *wire.Append, count uint64) {
+	p.refusalBounds.remove(request.ClientId)
 	forgetRefusal(counts, request)
 	counts.RefusedEdits, counts.LastRefusal = append(counts.RefusedEdits, &wire.RefusedEdit{EditHash: hashEdit(request), Count: count}), count
 	if len(counts.RefusedEdits) > maxRefusedEditCount {

@@ -16,14 +16,13 @@ Sessions and appends without `client_id` do not pass this check. No edit is lost
 
 ## Options
 
-None has been built, so the bug is open.
-
 | option | objection |
 |---|---|
 | The gateway repeats an attempt that only the evicted count excludes | Breaks I11 for an attempt that waits during 64 other refusals |
 | A longer list, or one evicted count for each bucket of hashes | Only raises the rate that starves a writer, and each refusal logs the whole list |
-| Evict no entry younger than a few seconds, and answer further refusals with a retryable error | Safe, and the most promising. It limits each document's rate of terminal refusals, so the faulty client delays those of other clients |
+| Evict no entry younger than a few seconds, and answer further refusals with a retryable error | Safe, but it limits each document's rate of terminal refusals, so the faulty client delays those of other clients |
+| The owner remembers, for each excluded client, the count that its 503 carried, until that client is refused (chosen) | No refusal of that client exceeds the count, so the check is as strict as an unbounded list. It needs no log entry, because losing it costs one more 503. It holds 4,096 clients |
 
 ## Test
 
-`TestWriterProceedsWhileAnotherClientIsRefusedContinuously` in `internal/harness/simulation` is expected to fail.
+`TestWriterProceedsWhileOtherClientsAreRefusedContinuously` in `internal/harness/simulation` fails without the remembered count, and the test after it fails if a refusal does not remove that count.

@@ -16,7 +16,7 @@ A move that succeeded at its first attempt raised none either, so a waiting atte
 | Log a hash of the refused `client_id` and `client_seq` (chosen) | Only that edit is affected. A new request for it at another gateway gets one 503, which brings the count |
 
 The list has 64 entries, and an accepted edit removes its own. Beyond that, the evicted count applies to all HTTP appends with a `client_id`, at one 503 for each gateway.
-That holds only for a single burst: [continuous refusals starve other writers](../bugs/refusals-starve-http-writers.md).
+The owner remembers the count that this 503 brought, or else [continuous refusals would starve other writers](../bugs/refusals-starve-http-writers.md).
 
 A document that does not exist has no log, so its refusal still excludes nothing. A request that is delayed before it reaches any node cannot be told from a new one.
 

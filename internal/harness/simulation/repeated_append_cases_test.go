@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"errors"
-	"strconv"
+	"fmt"
 	"testing"
 	"time"
 
@@ -36,14 +36,9 @@ func (s *script) startDelayedAppend(request *wire.Request, sites string) (delive
 // An HTTP client gives up on G, and repeats its request at A. Nothing in the two says that they belong together.
 func TestStartedAttemptHasNoEffectAfterItsRepetitionIsRefused(t *testing.T) {
 	for name, disturb := range map[string]func(*script){
-		"the owner stays":    func(*script) {},
-		"the owner restarts": func(s *script) { s.restartNodes(s.getNode("A")) },
-		"the refusal is evicted": func(s *script) {
-			for index := range 70 {
-				s.submitRequest(s.getNode("A"), newHTTPAppend(strconv.Itoa(index), 2), func(*wire.Response) {})
-			}
-			s.runFor(50 * time.Millisecond)
-		},
+		"the owner stays":        func(*script) {},
+		"the owner restarts":     func(s *script) { s.restartNodes(s.getNode("A")) },
+		"the refusal is evicted": (*script).evictRefusals,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
@@ -75,28 +70,42 @@ func TestRefusedAppendFencesNoOtherEdit(t *testing.T) {
 	require.Nil(t, s.appendAt("F", "writer", 1))
 }
 
-// Between two attempts of the writer, more refusals arrive than the document lists. The count that each 503 brings to G is
-// therefore below the evicted one at the next attempt.
-func TestWriterProceedsWhileAnotherClientIsRefusedContinuously(t *testing.T) {
+// evictRefusals makes the document refuse more appends than it lists.
+func (s *script) evictRefusals() {
+	for range 2 {
+		refusedCount := 0
+		for index := range 35 {
+			s.submitRequest(s.getNode("A"), newHTTPAppend(fmt.Sprint("faulty-", s.Now(), index), 2), func(response *wire.Response) {
+				require.Equal(s.t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, response.Error.GetCode())
+				refusedCount++
+			})
+		}
+		require.True(s.t, s.RunUntil(time.Second, func() bool { return refusedCount == 35 }))
+	}
+}
+
+// The count that the 503 brings to G is below the evicted one at each later attempt.
+func TestWriterProceedsWhileOtherClientsAreRefusedContinuously(t *testing.T) {
 	s := newScript(t)
 	s.writeAt("G")
-	nextRefusedSeq := uint64(2)
-	var failure *wire.Error
-	for range 10 {
-		for range 100 {
-			require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, s.appendAt("A", "faulty", nextRefusedSeq).GetCode())
-			nextRefusedSeq++
-		}
-		if failure = s.appendAt("G", "writer", 1); failure == nil {
-			break
-		}
-		require.Contains(t, failure.GetMessage(), "earlier attempt of a refused append")
+	s.evictRefusals()
+	require.Contains(t, s.appendAt("G", "writer", 1).GetMessage(), "earlier attempt of a refused append")
+	for clientSeq := range uint64(3) {
+		s.evictRefusals()
+		require.Nil(t, s.appendAt("G", "writer", clientSeq+1))
 	}
-	var symptom error
-	if failure != nil {
-		symptom = errors.New("10 attempts of an append that was never refused got unavailable")
-	}
-	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestStartedAttemptOfAWriterThatHasPassedTheEvictedCountHasNoEffectAfterItsRefusal(t *testing.T) {
+	s := newScript(t)
+	s.writeAt("G")
+	s.evictRefusals()
+	require.Contains(t, s.appendAt("G", "writer", 1).GetMessage(), "earlier attempt of a refused append")
+	deliver := s.startDelayedAppend(newHTTPAppend("writer", 2), "ABC")
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, s.appendAt("A", "writer", 2).GetCode())
+	require.Nil(t, s.appendAt("A", "writer", 1))
+	s.evictRefusals()
+	require.Contains(t, deliver().GetMessage(), "earlier attempt of a refused append")
 }
 
 // A document that does not exist has no log for a fence.
