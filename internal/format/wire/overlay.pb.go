@@ -99,7 +99,11 @@ type NodeDescriptor struct {
 	SyncDelayMs   uint32 `protobuf:"varint,13,opt,name=sync_delay_ms,json=syncDelayMs,proto3" json:"sync_delay_ms,omitempty"`
 	Unstable      bool   `protobuf:"varint,14,opt,name=unstable,proto3" json:"unstable,omitempty"`
 	// The share of new replicas that the node leaves to other sites because it is busy.
-	SpillEighths  uint32 `protobuf:"varint,15,opt,name=spill_eighths,json=spillEighths,proto3" json:"spill_eighths,omitempty"`
+	SpillEighths uint32 `protobuf:"varint,15,opt,name=spill_eighths,json=spillEighths,proto3" json:"spill_eighths,omitempty"`
+	// See overlay.Health. The first two hold the values of overlay.Fault and overlay.DiskSpace.
+	Fault         uint32 `protobuf:"varint,260,opt,name=fault,proto3" json:"fault,omitempty"`
+	DiskSpace     uint32 `protobuf:"varint,261,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
+	Bypassed      bool   `protobuf:"varint,262,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +213,27 @@ func (x *NodeDescriptor) GetSpillEighths() uint32 {
 		return x.SpillEighths
 	}
 	return 0
+}
+
+func (x *NodeDescriptor) GetFault() uint32 {
+	if x != nil {
+		return x.Fault
+	}
+	return 0
+}
+
+func (x *NodeDescriptor) GetDiskSpace() uint32 {
+	if x != nil {
+		return x.DiskSpace
+	}
+	return 0
+}
+
+func (x *NodeDescriptor) GetBypassed() bool {
+	if x != nil {
+		return x.Bypassed
+	}
+	return false
 }
 
 // NodeList is the nodes of a site. It is sent as a Snappy block, because their names and addresses
@@ -703,7 +728,7 @@ const file_bivane_wire_v1_overlay_proto_rawDesc = "" +
 	"Coordinate\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x02R\x06height\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\x02R\x05error\"\xd1\x02\n" +
+	"\x05error\x18\x03 \x01(\x02R\x05error\"\xa5\x03\n" +
 	"\x0eNodeDescriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -716,7 +741,11 @@ const file_bivane_wire_v1_overlay_proto_rawDesc = "" +
 	"\x0fuplink_delay_ms\x18\f \x01(\rR\ruplinkDelayMs\x12\"\n" +
 	"\rsync_delay_ms\x18\r \x01(\rR\vsyncDelayMs\x12\x1a\n" +
 	"\bunstable\x18\x0e \x01(\bR\bunstable\x12#\n" +
-	"\rspill_eighths\x18\x0f \x01(\rR\fspillEighths\"@\n" +
+	"\rspill_eighths\x18\x0f \x01(\rR\fspillEighths\x12\x15\n" +
+	"\x05fault\x18\x84\x02 \x01(\rR\x05fault\x12\x1e\n" +
+	"\n" +
+	"disk_space\x18\x85\x02 \x01(\rR\tdiskSpace\x12\x1b\n" +
+	"\bbypassed\x18\x86\x02 \x01(\bR\bbypassed\"@\n" +
 	"\bNodeList\x124\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1e.bivane.wire.v1.NodeDescriptorR\x05nodes\"\xfe\x01\n" +
 	"\n" +

@@ -60,6 +60,9 @@ func (m *NodeDescriptor) CloneVT() *NodeDescriptor {
 	r.SyncDelayMs = m.SyncDelayMs
 	r.Unstable = m.Unstable
 	r.SpillEighths = m.SpillEighths
+	r.Fault = m.Fault
+	r.DiskSpace = m.DiskSpace
+	r.Bypassed = m.Bypassed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -340,6 +343,32 @@ func (m *NodeDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Bypassed {
+		i--
+		if m.Bypassed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.DiskSpace != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskSpace))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Fault != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fault))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SpillEighths != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpillEighths))
@@ -940,6 +969,15 @@ func (m *NodeDescriptor) SizeVT() (n int) {
 	if m.SpillEighths != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpillEighths))
 	}
+	if m.Fault != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fault))
+	}
+	if m.DiskSpace != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskSpace))
+	}
+	if m.Bypassed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1533,6 +1571,64 @@ func (m *NodeDescriptor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fault", wireType)
+			}
+			m.Fault = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Fault |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 261:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskSpace", wireType)
+			}
+			m.DiskSpace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskSpace |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 262:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bypassed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bypassed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

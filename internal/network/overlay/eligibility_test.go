@@ -20,7 +20,7 @@ func TestIsEligible(t *testing.T) {
 		expected    bool
 	}{
 		"healthy":                      {expected: true},
-		"impaired":                     {node: overlay.Node{Impairment: overlay.Impairment{IsUnstable: true}}, expected: true},
+		"impaired":                     {node: overlay.Node{Health: overlay.Health{Impairment: overlay.Impairment{IsUnstable: true}}}, expected: true},
 		"draining":                     {node: overlay.Node{Draining: true}},
 		"draining holder":              {node: overlay.Node{Draining: true}, constraints: overlay.Constraints{Holders: holders}},
 		"full":                         {node: overlay.Node{Full: true}},

@@ -30,13 +30,6 @@ type Impairment struct {
 // GetFollowerDelay returns what the impairment adds to the acknowledgement of a follower.
 func (i Impairment) GetFollowerDelay() time.Duration { return i.UplinkDelay + i.SyncDelay }
 
-func decodeImpairment(descriptor *wire.NodeDescriptor) Impairment {
-	return Impairment{
-		UplinkDelay: time.Duration(descriptor.UplinkDelayMs) * time.Millisecond,
-		SyncDelay:   time.Duration(descriptor.SyncDelayMs) * time.Millisecond, IsUnstable: descriptor.Unstable,
-	}
-}
-
 // SetImpairment publishes the impairment of this node, if that has changed.
 func (o *Overlay) SetImpairment(impairment Impairment) {
 	o.publisher.changeDescriptor(func(next *wire.NodeDescriptor) {

@@ -40,8 +40,8 @@ type Config struct {
 type Handler interface {
 	// HandleRouted is called at the range node of the live site closest to the routed position.
 	HandleRouted(payload *wire.Message, reply func(*wire.Message))
-	// HandleTopologyChange reports that the ring neighbours, the local site's nodes or a draining
-	// flag changed.
+	// HandleTopologyChange reports that the ring neighbours, the local site's nodes, or the draining
+	// flag or DiskSpace of any node changed.
 	HandleTopologyChange()
 }
 

@@ -17,7 +17,7 @@ type Node struct {
 	Node                *wire.Node
 	ClientURL, AdminURL string
 	Draining, Full      bool
-	Impairment          Impairment
+	Health
 
 	descriptor *wire.NodeDescriptor
 	// peer is nil until the node is contacted.

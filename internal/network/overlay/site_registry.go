@@ -124,13 +124,13 @@ func (r *siteRegistry) storeDescriptor(site *Site, descriptor *wire.NodeDescript
 		site.nodes = slices.Insert(slices.Clip(site.nodes), index, &Node{})
 	}
 	node := site.nodes[index]
-	if node.Draining != descriptor.Draining {
+	if node.Draining != descriptor.Draining || node.DiskSpace != DiskSpace(descriptor.DiskSpace) {
 		r.overlay.table.isTopologyChanged = true
 	}
 	*node = Node{
 		Node:      &wire.Node{Name: descriptor.Name, Site: site.name, FailureDomain: site.failureDomain, Address: descriptor.Address},
 		ClientURL: descriptor.ClientUrl, AdminURL: descriptor.AdminUrl,
-		Draining: descriptor.Draining, Full: descriptor.Full, Impairment: decodeImpairment(descriptor), descriptor: descriptor,
+		Draining: descriptor.Draining, Full: descriptor.Full, Health: decodeHealth(descriptor), descriptor: descriptor,
 	}
 	if r.overlay.links.FindPeer(descriptor.Name) != nil {
 		r.overlay.getPeer(node)
