@@ -64,6 +64,7 @@ func (f *runFlags) defineFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.Disk, "disk", runner.DiskReal, "real, or emulated: data on tmpfs and 0.5 ms for each sync")
 	flags.StringVar(&f.Placement, "placement", "follow", "follow, or one of the baselines static, regional and central")
 	flags.IntVar(&f.ReplicaCount, "replicas", 3, "replicas of each document, 3 or 5")
+	flags.IntVar(&f.Processors, "processors", 2, "GOMAXPROCS of each node")
 	flags.StringArrayVar(&f.baselines, "baseline", nil, "output `directory` of a run to compare with in report.html; repeatable")
 	flags.StringSliceVar(&f.Hosts, "hosts", nil, "addresses of all hosts of a multi-host run, in the same order on each")
 	flags.IntVar(&f.HostIndex, "host-index", 0, "index of this host in --hosts, from 0")
@@ -105,7 +106,7 @@ func (f *runFlags) validateFlags() error {
 		checkChoice("placement", f.Placement, "follow", "static", "regional", "central"),
 		checkChoice("replicas", f.ReplicaCount, 3, 5),
 		checkChoice("host-layout", f.HostLayout, workload.Regional, workload.Spread, workload.Ranges),
-		checkFactor("scale", f.scale), checkFactor("rate-scale", f.rateScale),
+		checkFactor("scale", f.scale), checkFactor("rate-scale", f.rateScale), checkFactor("processors", float64(f.Processors)),
 	)
 }
 

@@ -47,18 +47,32 @@ type candidate struct {
 	cost time.Duration
 }
 
-// scoreSite combines the ack latencies of the entry sites into the average of their mean and their
-// root mean square. The first keeps a document with a majority, and the second breaks the tie between
-// equal regions. The longer the latencies, the more a penalty favours the editor who waits longest.
 func (p *Placer) scoreSite(entries []weightedSite, owner *overlay.Site) time.Duration {
-	var totalWeight, sum, squareSum float64
 	latencies := make([]weightedLatency, 0, maxEntryCount)
 	for _, entry := range entries {
-		latency := float64(p.estimateLatency(entry.Site, owner))
-		latencies = append(latencies, weightedLatency{latency, entry.weight})
-		totalWeight += entry.weight
-		sum += entry.weight * latency
-		squareSum += entry.weight * latency * latency
+		latencies = append(latencies, weightedLatency{float64(p.estimateLatency(entry.Site, owner)), entry.weight})
+	}
+	return combineLatencies(latencies)
+}
+
+// ComputeScore returns the score of an owner site at which the editors have ackLatencies. Placement minimises it.
+func ComputeScore(ackLatencies []time.Duration) time.Duration {
+	latencies := make([]weightedLatency, 0, maxEntryCount)
+	for _, latency := range ackLatencies {
+		latencies = append(latencies, weightedLatency{float64(latency), 1})
+	}
+	return combineLatencies(latencies)
+}
+
+// combineLatencies returns the average of the mean and the root mean square of latencies, which it sorts. The
+// first keeps a document with a majority, and the second breaks the tie between equal regions. The longer the
+// latencies, the more a penalty favours the editor who waits longest.
+func combineLatencies(latencies []weightedLatency) time.Duration {
+	var totalWeight, sum, squareSum float64
+	for _, next := range latencies {
+		totalWeight += next.weight
+		sum += next.weight * next.latency
+		squareSum += next.weight * next.latency * next.latency
 	}
 	mean, rootMeanSquare := sum/totalWeight, math.Sqrt(squareSum/totalWeight)
 	return convertToLatency((mean+rootMeanSquare)/2 + computePenalty(latencies, totalWeight))

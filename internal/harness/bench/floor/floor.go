@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
+	"github.com/bivane/fabric/internal/placement"
 )
 
 // followTolerance is how far above the floor an owner's path may be once a document has followed.
@@ -18,11 +19,13 @@ type Model struct {
 	rtts [][]time.Duration
 	// replicaRTTs[s] is the RTT from s to its nearest site in another failure domain.
 	replicaRTTs []time.Duration
+	// shards is indexed like the home shards.
+	shards []homeShard
 }
 
 // NewModel returns the model of a map that has at least two failure domains.
 func NewModel(world *geography.Map) *Model {
-	model := &Model{}
+	model := &Model{shards: listHomeShards(world)}
 	for from, site := range world.Sites {
 		row, replicaRTT := make([]time.Duration, len(world.Sites)), time.Duration(math.MaxInt64)
 		for to, other := range world.Sites {
@@ -70,6 +73,21 @@ func (m *Model) FindBestOwner(entrySites []int) int {
 	for owner := range m.rtts {
 		if sum := m.sumPaths(entrySites, owner); sum < bestSum {
 			best, bestSum = owner, sum
+		}
+	}
+	return best
+}
+
+// FindPlacedOwner returns the site that has the best score of placement for entrySites. For distant editors it
+// is nearer to the slowest of them than FindBestOwner.
+func (m *Model) FindPlacedOwner(entrySites []int) int {
+	best, bestScore, paths := 0, time.Duration(math.MaxInt64), make([]time.Duration, len(entrySites))
+	for owner := range m.rtts {
+		for index, entrySite := range entrySites {
+			paths[index] = m.GetPath(entrySite, owner)
+		}
+		if score := placement.ComputeScore(paths); score < bestScore {
+			best, bestScore = owner, score
 		}
 	}
 	return best

@@ -162,9 +162,10 @@ func (p *connectionPool) newConnection(plan workload.Member, documentID string) 
 	}
 	c.getClient = sync.OnceValue(func() *client.Client {
 		config := client.Config{DocumentID: documentID, Dial: c.dialNode, TLSConfig: p.tlsConfig}
-		if plan.HasSeed {
-			config.URLs = p.sortedURLs[plan.SeedSite][:1]
-		} else {
+		for _, site := range plan.SeedSites {
+			config.URLs = append(config.URLs, p.sortedURLs[site][0])
+		}
+		if config.URLs == nil {
 			config.Sites = p.siteLists[plan.Site]()
 		}
 		if p.generator.job.Token != "" {
@@ -187,7 +188,7 @@ func (p *connectionPool) acquireConnection(m *member) *connection {
 		documentID = m.document.plan.ID
 		target.nodeIndex = protocol.SelectNodeIndex(documentID, len(p.sortedURLs[user.Site]))
 	}
-	if m.plan.HasOwnToken() || m.plan.HasSeed || m.plan.MayVanish || m.yjs != nil {
+	if m.plan.HasOwnToken() || m.plan.SeedSites != nil || m.plan.MayVanish || m.yjs != nil {
 		c := p.newConnection(m.plan, documentID)
 		c.destination, c.capacity, c.memberCount, c.isYjs = target, 1, 1, m.yjs != nil
 		p.generator.recorder.addConnections(1)
@@ -253,6 +254,9 @@ func (c *connection) getRTT(site int) time.Duration {
 }
 
 func (c *connection) dialNode(ctx context.Context, _, address string) (net.Conn, error) {
+	if c.isLost.Load() {
+		return nil, net.ErrClosed // A suspended device does not dial.
+	}
 	g, node := c.pool.generator, c.pool.nodesByAddress[address]
 	path := emulation.Path{RTT: c.getRTT(node.Site), Jitter: g.job.Scenario.Topology.Jitter}
 	if node.isRemote {

@@ -53,9 +53,11 @@ type document struct {
 	// isOpen is set from the time at which members have sessions, and doesExist from the first
 	// response. A viewer cannot open the document before that.
 	isOpen, doesExist bool
-	location          location
-	faultState        faultState
-	slowestEdit       *result.SlowEdit
+	// createdAt is when doesExist was set, if the plan IsNew.
+	createdAt   time.Duration
+	location    location
+	faultState  faultState
+	slowestEdit *result.SlowEdit
 	// isDrained is set when the unacknowledged edits have been counted as infinite.
 	isDrained bool
 }
@@ -236,7 +238,7 @@ func (d *document) finishEdits() {
 		d.history.RecordUnavailable(fmt.Errorf("%d edits of %s, from %.3f s on, were never acknowledged; %s",
 			len(member.pending), member.describeClient(), member.pending[0].scheduled.Seconds(), &d.location))
 		for _, edit := range member.pending {
-			d.faultState.observeWait(edit.start, workload.Never)
+			d.faultState.observeWait(result.TypistWait, edit.start, workload.Never)
 			if edit.isUnaffected = member.isUnaffected(edit.start, workload.Never); edit.scheduled >= 0 {
 				d.updateGroup(func(group *result.Group) { recordEdit(group, &edit, workload.Never, 0) })
 			}

@@ -93,8 +93,10 @@ func (m *member) getUserRTT(site int) time.Duration {
 	return m.document.generator.world.GetUserRTT(m.plan.User, site)
 }
 
-func (m *member) getFloor() time.Duration {
-	return m.getUserRTT(m.plan.Site) + m.document.generator.world.Floor.GetPath(m.plan.Site, m.document.phase.bestOwner)
+func (m *member) getFloor() time.Duration { return m.getAckPath(m.document.phase.bestOwner) }
+
+func (m *member) getAckPath(owner int) time.Duration {
+	return m.getUserRTT(m.plan.Site) + m.document.generator.world.Floor.GetPath(m.plan.Site, owner)
 }
 
 // submitEdits hands edits to the session until its queue is full. The next ack continues.
@@ -168,7 +170,7 @@ func (m *member) measureAck(edit *pendingEdit, ack *client.Ack, now time.Duratio
 	if !edit.wasResent && entrySite == owner && !g.job.IsUnreplicated {
 		d.history.RecordAckLatency(ack.Seq, now-edit.scheduled, ackPath, g.world.Floor.GetReplicaRTT(owner))
 	}
-	d.faultState.observeWait(edit.start, now)
+	d.faultState.observeWait(result.TypistWait, edit.start, now)
 	if edit.scheduled >= d.phase.Start {
 		d.phase.observeAck(g.world, owner, now)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/internal/harness/bench/result"
@@ -18,15 +19,22 @@ const repairPollInterval = 500 * time.Millisecond
 type faultState struct {
 	impacts   []impact
 	isProbing bool
+	// failovers holds those that the faults have forced. Subscribers read it without the document's mutex.
+	failovers atomic.Pointer[[]*failover]
+}
+
+// failover is the effect on a document's clients of one fault at its owner.
+type failover struct {
+	fault *trackedFault
+	// longestWaits holds the longest latency of each kind that overlaps the fault, or 0 without an edit.
+	longestWaits [result.WaitKindCount]atomic.Int64
 }
 
 // impact is the effect of one fault on one document.
 type impact struct {
 	fault                     *trackedFault
 	wasOwnerHit, isQuorumLost bool
-	// longestWait is the longest ack latency that overlaps the fault, or 0 without an edit.
-	longestWait time.Duration
-	isRecovered bool
+	isRecovered               bool
 	// isIndirect is set if the document is probed although the fault is not known to have hit a replica.
 	isIndirect bool
 }
@@ -48,6 +56,9 @@ func (d *document) handleFaultStart(fault *trackedFault) {
 		return
 	}
 	state.impacts = append(state.impacts, impact{fault: fault, wasOwnerHit: wasOwnerHit})
+	if wasOwnerHit {
+		state.failovers.Store(new(append(slices.Clone(state.listFailovers()), &failover{fault: fault})))
+	}
 	if len(hitReplicas) > 0 && !state.hasQuorum(d.location.replicas) {
 		for index := range state.impacts {
 			impact := &state.impacts[index]
@@ -101,15 +112,27 @@ func (d *document) waitUntilRepaired(ctx context.Context, site int, lostReplicas
 	return false
 }
 
-// observeWait notes an edit that waited from start to end, which is workload.Never without an ack.
-func (s *faultState) observeWait(start, end time.Duration) {
+func (s *faultState) listFailovers() []*failover {
+	if failovers := s.failovers.Load(); failovers != nil {
+		return *failovers
+	}
+	return nil
+}
+
+// observeWait notes an ack or a delivery that took from start to end, which is workload.Never without an ack. It
+// does not need the document's mutex.
+func (s *faultState) observeWait(kind result.WaitKind, start, end time.Duration) {
 	wait := workload.Never
 	if end != workload.Never {
 		wait = end - start
 	}
-	for index := range s.impacts {
-		if impact := &s.impacts[index]; end >= impact.fault.Start && start < max(impact.fault.End, impact.fault.getHealedAt()) {
-			impact.longestWait = max(impact.longestWait, wait)
+	for _, f := range s.listFailovers() {
+		if end < f.fault.Start || start >= max(f.fault.End, f.fault.getHealedAt()) {
+			continue
+		}
+		longest := &f.longestWaits[kind]
+		for previous := longest.Load(); previous < int64(wait) && !longest.CompareAndSwap(previous, int64(wait)); {
+			previous = longest.Load()
 		}
 	}
 }
@@ -204,11 +227,17 @@ func (d *document) recordRecovery(lastHeal time.Duration, isWritable bool) {
 
 func (s *faultState) recordImpacts(m *result.Measurements) {
 	for _, impact := range s.impacts {
-		measured := &m.Faults[impact.fault.index]
 		if impact.isQuorumLost {
-			measured.QuorumLostDocuments++
-		} else if impact.wasOwnerHit && impact.longestWait > 0 {
-			measured.Failover.Record(result.ToMilliseconds(impact.longestWait))
+			m.Faults[impact.fault.index].QuorumLostDocuments++
+		}
+	}
+	for _, f := range s.listFailovers() {
+		if !slices.ContainsFunc(s.impacts, func(i impact) bool { return i.fault == f.fault && i.isQuorumLost }) {
+			var waits [result.WaitKindCount]time.Duration
+			for kind := range waits {
+				waits[kind] = time.Duration(f.longestWaits[kind].Load())
+			}
+			m.Faults[f.fault.index].RecordFailover(waits)
 		}
 	}
 	if slices.ContainsFunc(s.impacts, func(i impact) bool { return i.isQuorumLost }) {

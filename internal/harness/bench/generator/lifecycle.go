@@ -34,7 +34,7 @@ func (d *document) createWithGeneratedID(scheduled time.Duration) {
 		if scheduled >= 0 {
 			d.updateGroup(func(group *result.Group) { group.Create.Record(result.ToMilliseconds(now - scheduled)) })
 		}
-		d.withLock(func() { d.plan.ID, d.doesExist = documentID, true })
+		d.withLock(func() { d.plan.ID, d.doesExist, d.createdAt = documentID, true, now })
 	})
 	// Only the scheduler's own goroutine may schedule the edits.
 	d.scheduleLocked(scheduled, func(now time.Duration) time.Duration {

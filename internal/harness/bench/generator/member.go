@@ -197,6 +197,7 @@ func (m *member) handleOpened(opened client.Opened, now time.Duration) {
 }
 
 // recordOpened adds a linearizable read at owner, or at the user's site if it is unknown, to the floor of the open.
+// An open that was requested before the document existed also waits for its registration.
 func (m *member) recordOpened(owner string, now time.Duration) {
 	d := m.document
 	site, isKnown := d.generator.world.SiteIndexes[owner]
@@ -204,8 +205,11 @@ func (m *member) recordOpened(owner string, now time.Duration) {
 		site = m.plan.Site
 	}
 	m.readFloor = d.generator.world.Floor.GetPath(m.plan.Site, site)
+	if d.plan.IsNew && (!d.doesExist || m.openTime < d.createdAt) {
+		m.readFloor += d.generator.world.Floor.GetRegistrationPath(site, d.plan.ID)
+	}
 	if !d.doesExist {
-		d.doesExist = true
+		d.doesExist, d.createdAt = true, now
 		d.openSessions(now)
 	}
 }

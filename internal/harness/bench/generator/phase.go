@@ -14,8 +14,9 @@ type phase struct {
 	*workload.Phase
 	index       int
 	editorSites []int
-	bestOwner   int
-	hasArrived  bool
+	// bestOwner has the least mean ack latency, and placedOwner the best score of placement.
+	bestOwner, placedOwner int
+	hasArrived             bool
 
 	// firstEdit is the start of the phase's first edit, or workload.Never.
 	firstEdit time.Duration
@@ -33,6 +34,7 @@ func (d *document) newPhase(index int) *phase {
 	}
 	if len(p.editorSites) > 0 {
 		p.bestOwner = d.generator.world.Floor.FindBestOwner(p.editorSites)
+		p.placedOwner = d.generator.world.Floor.FindPlacedOwner(p.editorSites)
 	}
 	return p
 }

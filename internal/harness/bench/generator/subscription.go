@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/internal/harness/bench/result"
 	"github.com/bivane/fabric/internal/harness/checker"
 )
 
@@ -16,9 +17,14 @@ const minCacheMembers = 32
 type checkedEdit struct {
 	*client.Edit
 	author *member
-	// start is when its latency starts, and floor is that of its author through bestOwner.
-	start, floor time.Duration
-	bestOwner    int
+	// start is when its latency starts, and ackPath is that of its author through placedOwner.
+	start, ackPath time.Duration
+	placedOwner    int
+}
+
+func (m *member) newCheckedEdit(edit *client.Edit, start time.Duration) checkedEdit {
+	owner := m.document.phase.placedOwner
+	return checkedEdit{edit, m, start, m.getAckPath(owner), owner}
 }
 
 // editCache holds a document's recent edits by seq. Subscribers compare their copies with it on several
@@ -92,9 +98,13 @@ func (s *subscription) measureDelivery(edit *checkedEdit, now time.Duration) {
 	if edit.author == s.member || edit.start < max(s.openTime, 0) {
 		return
 	}
-	d := s.member.document
-	// Each floor is a round trip to the best owner site and one from there to a replica.
-	path := (edit.floor + s.siteRTT + d.generator.world.Floor.GetPath(s.site, edit.bestOwner)) / 2
+	d, kind := s.member.document, result.ListenerWait
+	if s.member.yjs != nil {
+		kind = result.YWebsocketWait
+	}
+	d.faultState.observeWait(kind, edit.start, now)
+	// Each ack path is a round trip to the owner site and one from there to a replica.
+	path := (edit.ackPath + s.siteRTT + d.generator.world.Floor.GetPath(s.site, edit.placedOwner)) / 2
 	d.generator.recorder.recordDelivery(d.plan.GroupIndex, now-edit.start, path)
 }
 
@@ -109,7 +119,7 @@ func (m *member) checkEdits(edits []*client.Edit, now time.Duration) {
 			continue
 		}
 		author := d.authors[writer.Index()]
-		checked := checkedEdit{edit, author, author.starts[edit.ClientSeq-1], author.getFloor(), d.phase.bestOwner}
+		checked := author.newCheckedEdit(edit, author.starts[edit.ClientSeq-1])
 		if d.recentEdits != nil {
 			d.recentEdits.addEdit(checked)
 		}

@@ -58,9 +58,7 @@ func (c *yjsClient) handleText(client, start, end uint64, now time.Duration) {
 	}
 	for _, edit := range author.edits[author.countEditsUpTo(start):author.countEditsUpTo(end)] {
 		// The time for which a traveller was offline is not part of the latency.
-		checked := checkedEdit{
-			author: author.member, start: max(edit.scheduled, author.member.openTime), floor: author.member.getFloor(), bestOwner: d.phase.bestOwner,
-		}
+		checked := author.member.newCheckedEdit(nil, max(edit.scheduled, author.member.openTime))
 		c.member.subscription.measureDelivery(&checked, now)
 	}
 	author.confirmEdits()

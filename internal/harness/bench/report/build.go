@@ -125,7 +125,10 @@ func mergeSettledAcks(run *result.Result) *histogram.Histogram {
 func buildFaultFigures(fault *result.Fault) FaultFigures {
 	return FaultFigures{
 		FailoverMs: newDistribution(&fault.Failover), RecoveryMs: newDistribution(&fault.Recovery),
-		RepairMs: newDistribution(&fault.Repair), QuorumLostDocuments: fault.QuorumLostDocuments, FalseFailovers: fault.FalseFailovers,
+		TypistFailoverMs:     newDistribution(&fault.FailoverByKind[result.TypistWait]),
+		ListenerFailoverMs:   newDistribution(&fault.FailoverByKind[result.ListenerWait]),
+		YWebsocketFailoverMs: newDistribution(&fault.FailoverByKind[result.YWebsocketWait]),
+		RepairMs:             newDistribution(&fault.Repair), QuorumLostDocuments: fault.QuorumLostDocuments, FalseFailovers: fault.FalseFailovers,
 	}
 }
 

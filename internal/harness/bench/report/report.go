@@ -98,7 +98,7 @@ type Group struct {
 	ExcessMs   Distribution `json:"excess_ms"`
 	OverheadMs Distribution `json:"overhead_ms"`
 	DeliveryMs Distribution `json:"delivery_ms"`
-	// DeliveryExcessMs is DeliveryMs above the mean of the floors of the author and the subscriber.
+	// DeliveryExcessMs is DeliveryMs above the mean of the ack paths of the author and the subscriber.
 	DeliveryExcessMs Distribution `json:"delivery_excess_ms"`
 	OpenMs           Distribution `json:"open_ms"`
 	OpenFloorMs      Distribution `json:"open_floor_ms"`
@@ -143,11 +143,14 @@ type Routing struct {
 
 // FaultFigures holds the figures that exist for the run and for each fault.
 type FaultFigures struct {
-	FailoverMs          Distribution `json:"failover_ms"`
-	RecoveryMs          Distribution `json:"recovery_ms"`
-	RepairMs            Distribution `json:"repair_ms"`
-	QuorumLostDocuments int          `json:"quorum_lost_documents"`
-	FalseFailovers      int          `json:"false_failovers"`
+	FailoverMs           Distribution `json:"failover_ms"`
+	TypistFailoverMs     Distribution `json:"typist_failover_ms"`
+	ListenerFailoverMs   Distribution `json:"listener_failover_ms"`
+	YWebsocketFailoverMs Distribution `json:"y_websocket_failover_ms"`
+	RecoveryMs           Distribution `json:"recovery_ms"`
+	RepairMs             Distribution `json:"repair_ms"`
+	QuorumLostDocuments  int          `json:"quorum_lost_documents"`
+	FalseFailovers       int          `json:"false_failovers"`
 }
 
 // Faults describes the effect of the faults.

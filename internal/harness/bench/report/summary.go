@@ -63,7 +63,9 @@ func (r *Report) PrintSummary(output io.Writer) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "\tcount\tmean\tp50\tp90\tp99\tp999\tmax\t")
 	faultRows := []NamedDistribution{
-		{"faults.failover_ms", r.Faults.FailoverMs}, {"faults.recovery_ms", r.Faults.RecoveryMs}, {"faults.repair_ms", r.Faults.RepairMs},
+		{"faults.failover_ms", r.Faults.FailoverMs}, {"faults.typist_failover_ms", r.Faults.TypistFailoverMs},
+		{"faults.listener_failover_ms", r.Faults.ListenerFailoverMs}, {"faults.y_websocket_failover_ms", r.Faults.YWebsocketFailoverMs},
+		{"faults.recovery_ms", r.Faults.RecoveryMs}, {"faults.repair_ms", r.Faults.RepairMs},
 		{"unaffected_ack_ms", r.UnaffectedAckMs}, {"faults.settled_ack_ms", r.Faults.SettledAckMs},
 	}
 	for _, row := range slices.Concat(r.ListDistributions(), faultRows, r.listCostDistributions()) {

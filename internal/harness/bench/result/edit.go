@@ -2,6 +2,7 @@ package result
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/harness/bench/workload"
@@ -50,4 +51,27 @@ func (g *Group) RecordOpen(latency, floor time.Duration) {
 	g.Open.Record(ToMilliseconds(latency))
 	g.OpenFloor.Record(ToMilliseconds(floor))
 	g.OpenExcess.Record(ToMilliseconds(latency) - ToMilliseconds(floor))
+}
+
+// WaitKind says which client has waited for an edit.
+type WaitKind int
+
+// A typist waits for an ack, and the other clients for a delivery.
+const (
+	TypistWait WaitKind = iota
+	ListenerWait
+	YWebsocketWait
+	WaitKindCount
+)
+
+// RecordFailover measures one document by its longest wait of each kind, which is 0 if it had none.
+func (f *Fault) RecordFailover(waits [WaitKindCount]time.Duration) {
+	for kind, wait := range waits {
+		if wait > 0 {
+			f.FailoverByKind[kind].Record(ToMilliseconds(wait))
+		}
+	}
+	if longest := slices.Max(waits[:]); longest > 0 {
+		f.Failover.Record(ToMilliseconds(longest))
+	}
 }

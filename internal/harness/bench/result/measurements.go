@@ -52,7 +52,9 @@ type Group struct {
 
 // Fault is the measurements of one injection.
 type Fault struct {
-	Failover, Recovery, Repair          histogram.Histogram
+	Failover, Recovery, Repair histogram.Histogram
+	// FailoverByKind is Failover for each WaitKind alone.
+	FailoverByKind                      [WaitKindCount]histogram.Histogram
 	QuorumLostDocuments, FalseFailovers int
 }
 
@@ -216,6 +218,9 @@ func (g *Group) Merge(other *Group) {
 // Merge adds other to f.
 func (f *Fault) Merge(other *Fault) {
 	f.Failover.Merge(&other.Failover)
+	for kind := range f.FailoverByKind {
+		f.FailoverByKind[kind].Merge(&other.FailoverByKind[kind])
+	}
 	f.Recovery.Merge(&other.Recovery)
 	f.Repair.Merge(&other.Repair)
 	f.QuorumLostDocuments += other.QuorumLostDocuments

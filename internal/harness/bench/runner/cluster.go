@@ -59,7 +59,7 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 		TCP:       emulation.TCP{Loss: topology.Loss, CongestionControl: emulation.CongestionControl(topology.CongestionControl)},
 		Placement: placement, FindCentralSite: findCentralSite, ReplicaCount: r.ReplicaCount, BasePort: basePort,
 		Hosts: r.Hosts, HostIndex: r.HostIndex, NodeHosts: r.nodeHosts, HostRTT: r.hostRTT, Secret: r.Secret,
-		RequiresTokens: r.plan.Scenario.NeedsTokens(), HasClientTLS: topology.ClientTLS,
+		Processors: r.Processors, RequiresTokens: r.plan.Scenario.NeedsTokens(), HasClientTLS: topology.ClientTLS,
 		OnProgress: func(message string) { r.printf("%s", message) }, OnExit: r.handleNodeExit,
 	})
 	if err != nil {

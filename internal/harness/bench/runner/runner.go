@@ -37,6 +37,8 @@ const startDelay = 200 * time.Millisecond
 type Options struct {
 	Disk, Placement string
 	ReplicaCount    int
+	// Processors is the GOMAXPROCS of each node.
+	Processors      int
 	OutputDirectory string
 	// WorkDirectory holds the nodes' files while they run. It defaults to OutputDirectory.
 	WorkDirectory string

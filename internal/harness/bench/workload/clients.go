@@ -8,6 +8,8 @@ import (
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
 )
 
+const maxSeedCount = 3
+
 // addClientTraits gives a document's users their tabs and seeds, and adds its background clients. It has
 // its own random stream, so those keys of a scenario do not change where the users are.
 func (p *Plan) addClientTraits(document *Document, index int) {
@@ -33,7 +35,7 @@ func (p *Plan) addClientTraits(document *Document, index int) {
 				member.Subject = fmt.Sprintf("user-%d-%d", handoffCount, number)
 			}
 			if group.SeedAt != scenario.Editors {
-				member.HasSeed, member.SeedSite = true, p.DrawSite(random, group.SeedAt)
+				member.SeedSites = p.selections[group.SeedAt].drawDistinctSites(random, maxSeedCount)
 			}
 			for member.TabIndex = range member.TabCount {
 				clients = append(clients, member)

@@ -69,9 +69,8 @@ type Member struct {
 	TabCount, TabIndex int
 	Subject            string
 	IsBot              bool
-	// If HasSeed is set, the client knows only SeedSite and must find its own.
-	HasSeed  bool
-	SeedSite int
+	// Unless SeedSites is empty, the client knows only those sites and must find its own.
+	SeedSites []int
 	// MayVanish is set if one of the document's moves cuts connections without a close.
 	MayVanish bool
 }

@@ -80,3 +80,13 @@ func (s *selection) drawSite(random *rand.Rand) int {
 	total := s.cumulativeWeights[len(s.cumulativeWeights)-1]
 	return s.drawable[sort.SearchFloat64s(s.cumulativeWeights, random.Float64()*total)]
 }
+
+// drawDistinctSites returns count sites, or all that can be drawn if those are fewer.
+func (s *selection) drawDistinctSites(random *rand.Rand, count int) (sites []int) {
+	for len(sites) < min(count, len(s.drawable)) {
+		if site := s.drawSite(random); !slices.Contains(sites, site) {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
