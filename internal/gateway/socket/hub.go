@@ -71,6 +71,10 @@ type Hub struct {
 	queuedBytes       atomic.Int64
 	slowConsumerCount atomic.Uint64
 
+	// upgradeMutex is read-locked from a handshake's last check until its connection is registered. Shutdown thus
+	// finds every connection whose client may have sent a message.
+	upgradeMutex sync.RWMutex
+
 	mutex        sync.Mutex
 	connections  map[*Conn]struct{}
 	shuttingDown bool
@@ -106,6 +110,11 @@ func (h *Hub) Upgrade(w http.ResponseWriter, r *http.Request, options Options) (
 	if failure == nil {
 		failure = h.gate.WaitForAdmission(r.Context(), TakeArrival(r), admission.Read, 0)
 	}
+	if failure == nil {
+		h.upgradeMutex.RLock()
+		defer h.upgradeMutex.RUnlock()
+		failure = h.checkUpgrade(r)
+	}
 	if failure != nil {
 		problem.Write(w, failure)
 		return nil, failure
@@ -122,9 +131,6 @@ func (h *Hub) Upgrade(w http.ResponseWriter, r *http.Request, options Options) (
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.shuttingDown {
-		return nil, errors.Join(http.ErrServerClosed, stream.Close())
-	}
 	// The buffers refer to the whole state of the HTTP connection.
 	early, _ := buffers.Peek(buffers.Reader.Buffered())
 	conn, err := newConn(h, stream, append([]byte(nil), early...), options)
@@ -160,9 +166,11 @@ func (h *Hub) removeConnection(conn *Conn) {
 // Shutdown refuses new connections and closes the open ones. When ctx ends it stops waiting for
 // their queues to be written.
 func (h *Hub) Shutdown(ctx context.Context) error {
+	h.upgradeMutex.Lock()
 	h.mutex.Lock()
 	h.shuttingDown = true
 	h.mutex.Unlock()
+	h.upgradeMutex.Unlock()
 	return h.CloseAll(ctx)
 }
 

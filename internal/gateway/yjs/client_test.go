@@ -161,6 +161,15 @@ func (f *fixture) dialClient() *client {
 	return dialed
 }
 
+func (f *fixture) expectHandshakeRefusal(expectedReason string) {
+	_, response, err := websocket.Dial(f.t.Context(), f.URL+"/yjs/notes?token="+f.token+f.query, nil)
+	require.Error(f.t, err, "the handshake has succeeded")
+	require.Equal(f.t, http.StatusServiceUnavailable, response.StatusCode)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	require.Contains(f.t, string(body), expectedReason)
+}
+
 // syncClient connects a client without state and waits for its sync step 2.
 func (f *fixture) syncClient() (synced *client, update []byte) {
 	synced = f.dialClient()

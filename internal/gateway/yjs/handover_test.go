@@ -349,7 +349,7 @@ func TestNodeWithoutSpaceForItsQueueServesOnlyViewers(t *testing.T) {
 	f.token = issuer.IssueToken(documentID, time.Hour, auth.Read, auth.Write)
 	f.postEdits(storedEdit)
 	f.store.SetSpace(1 << 20)
-	f.dialClient().expectClose(websocket.StatusTryAgainLater, "no disk space")
+	f.expectHandshakeRefusal("no disk space")
 	f.token = issuer.IssueToken(documentID, time.Hour, auth.Read)
 	_, update := f.syncClient()
 	require.Equal(t, storedEdit, update)

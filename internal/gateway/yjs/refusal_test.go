@@ -1,7 +1,10 @@
 package yjs_test
 
 import (
+	"bufio"
 	"bytes"
+	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -171,12 +174,49 @@ func TestRepeatedHandshakeFromAForbiddenOriginWaitsForItsRefusal(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(startedAt), 2*refusalDelay)
 }
 
-func TestNodeThatCannotCheckTokensClosesWithARetryableCode(t *testing.T) {
+func TestNodeThatCannotCheckTokensRefusesTheHandshakeAsRetryable(t *testing.T) {
 	f := startFixture(t, gateway.Config{
 		Verifier: authtest.NewIssuer(t).Verifier,
 		CheckHealth: func() *wire.Error {
 			return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the clock is unconfirmed")
 		},
 	})
-	f.dialClient().expectClose(websocket.StatusTryAgainLater, "unavailable")
+	f.expectHandshakeRefusal("unavailable")
+}
+
+// A client sends updates as soon as its handshake succeeds, and may leave before it reads a close frame.
+func TestIsolatedNodeRefusesAWriterBeforeTheUpgrade(t *testing.T) {
+	isolation := wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "injected")
+	f := startFixture(t, gateway.Config{CheckHealth: func() *wire.Error { return isolation }})
+	f.expectHandshakeRefusal("site_isolated")
+}
+
+func TestHandshakeThatWaitsForAdmissionDuringAStopIsNotUpgraded(t *testing.T) {
+	gate := capacitytest.NewLoop().Gate
+	f := startFixture(t, gateway.Config{Gate: gate})
+	// The first request of a connection waits in the listener instead, before any check of the handler.
+	stream, err := net.Dial("tcp", strings.TrimPrefix(f.URL, "http://"))
+	require.NoError(t, err)
+	defer stream.Close()
+	reader := bufio.NewReader(stream)
+	_, err = io.WriteString(stream, "HEAD /v1/docs/notes HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	_, err = http.ReadResponse(reader, &http.Request{Method: http.MethodHead})
+	require.NoError(t, err)
+	gate.SetMemory(1<<30, 0)
+	reservedBytes := gate.GetFreeBytes(admission.Read) + 1<<20
+	gate.Reserve(admission.Read, reservedBytes)
+	time.AfterFunc(settleDelay, func() {
+		_ = f.Shutdown(t.Context()) // It may report the end of the test.
+		gate.Release(admission.Read, reservedBytes)
+	})
+	request, err := http.NewRequest(http.MethodGet, f.URL+"/yjs/notes", nil)
+	require.NoError(t, err)
+	request.Header = http.Header{
+		"Connection": {"Upgrade"}, "Upgrade": {"websocket"}, "Sec-Websocket-Version": {"13"}, "Sec-Websocket-Key": {strings.Repeat("A", 22) + "=="},
+	}
+	require.NoError(t, request.Write(stream))
+	response, err := http.ReadResponse(reader, request)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 }

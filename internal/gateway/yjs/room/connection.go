@@ -16,6 +16,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/upload"
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
@@ -68,11 +69,6 @@ type connection struct {
 // ServeSocket serves the WebSocket handshake for a percent-encoded document ID.
 func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID string) {
 	c := &connection{handler: h, openedAt: time.Now(), identity: h.refusals.NewIdentity(escapedID)}
-	// A browser cannot read the status of a refused handshake, so refusals are close codes.
-	var err error
-	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain, AcceptsAnySubprotocol: true, DrainsInput: true}); err != nil {
-		return
-	}
 	documentID, idFailure := httpapi.ParseDocumentID(escapedID)
 	if socket.HasStrayPercent(escapedID) {
 		idFailure = protocol.NewError(protocol.CodeInvalidDocumentID, "the room name is not percent-encoded; pass it through encodeURIComponent")
@@ -86,6 +82,17 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	failure := cmp.Or(idFailure, queryFailure, healthFailure, tokenFailure)
 	if failure == nil && grant.Allows(documentID, auth.Write) {
 		failure = h.config.Queue.AdmitWriter()
+	}
+	// A client sends updates as soon as the handshake succeeds, and a refused connection stores none. So a retryable refusal
+	// precedes the upgrade. A terminal one is a close code, because a browser cannot read the status of a handshake.
+	if failure.GetRetryable() {
+		h.config.CountError(failure)
+		problem.Write(w, failure)
+		return
+	}
+	var err error
+	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain, AcceptsAnySubprotocol: true, DrainsInput: true}); err != nil {
+		return
 	}
 	if failure != nil {
 		c.closeWithError(failure)
