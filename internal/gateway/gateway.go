@@ -134,6 +134,9 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 // WaitForHandovers follows Shutdown. It returns when Config.YjsQueue has every unstored y-websocket update, or when ctx ends.
 func (g *Gateway) WaitForHandovers(ctx context.Context) { g.yjs.WaitForHandovers(ctx) }
 
+// CountUnstoredConnections counts the y-websocket connections, open or closed, whose updates wait at this node. It does not block.
+func (g *Gateway) CountUnstoredConnections() int { return g.yjs.CountUnstoredConnections() }
+
 // routeRequest does not use http.ServeMux, which would clean the "." and ".." segments of a
 // document ID and redirect to another document.
 func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {

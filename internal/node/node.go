@@ -202,6 +202,8 @@ func (n *node) startFabric(context.Context) (err error) {
 	n.updateWallTime()
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
 	n.fabric.Operations().SetSettings(n.config.ListSharedSettings())
+	// A removal must wait until startGateway has read the queue.
+	n.fabric.Operations().SetQueueCounter(func() int { return 1 })
 	n.gate = capacity.NewGate(n.loop.Admission())
 	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), socket.ListenerConfig{
 		MaxConnections: n.descriptors.clientConnections, Gate: n.gate,
@@ -270,7 +272,7 @@ func (n *node) startGateway(context.Context) error {
 		return fmt.Errorf("allowed_origins: %w", err)
 	}
 	n.yjsQueue.Store(queue)
-	n.loop.Post(func() { n.fabric.Operations().SetQueueCounter(queue.CountEntries) })
+	n.loop.Post(func() { n.fabric.Operations().SetQueueCounter(n.gateway.CountUnstoredConnections) })
 	n.clientServer.startServing(n.gateway, n.reportFailure)
 	return nil
 }

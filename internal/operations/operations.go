@@ -50,11 +50,11 @@ type Manager struct {
 	linkCheckWaiters []func()
 	lacksTokenKeys   bool
 	settings         []*wire.SettingValue
-	// countQueued is nil until the node has opened its queue of y-websocket updates.
+	// countQueued is nil on a node without a gateway.
 	countQueued func() int
 }
 
-// SetQueueCounter supplies the number of connections with queued y-websocket updates. A removal waits for them.
+// SetQueueCounter supplies the number of connections with unstored y-websocket updates. A removal waits for them.
 func (m *Manager) SetQueueCounter(countQueued func() int) { m.countQueued = countQueued }
 
 // NewManager returns a manager, which is idle until a command arrives.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
+	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/harness/emulation"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/launcher"
@@ -169,9 +170,14 @@ func TestRemovalWaitsForQueuedUpdates(t *testing.T) {
 	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 0, "old")), nil)
 	// The update lacks its dependency, and is too large to be parked in the document.
 	socket := sendBeforeSync(t, drained, yjs.StateVector{1: 4}, yjstest.EncodeInsertion(1, 4, strings.Repeat("x", 5<<20)))
+	// A removal would close the connection, and its client may never return.
+	time.Sleep(2 * room.UnstoredUpdateAge)
+	_, err := cluster.RunCommand(t.Context(), "site", "remove", drained.Site)
+	require.ErrorContains(t, err, "the only copy of the y-websocket updates of 1 connections")
+
 	require.NoError(t, socket.Close(websocket.StatusNormalClosure, ""))
 	require.NoError(t, waitForMetric("bivane_yjs_queued_connections", []*launcher.Node{drained}, func(sum int) bool { return sum == 1 }))
-	_, err := cluster.RunCommand(t.Context(), "site", "remove", drained.Site)
+	_, err = cluster.RunCommand(t.Context(), "site", "remove", drained.Site)
 	require.ErrorContains(t, err, "the only copy of the y-websocket updates of 1 connections")
 
 	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 3, "a")), nil)

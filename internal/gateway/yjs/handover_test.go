@@ -366,3 +366,14 @@ func TestPendingStructsOfASyncStep2PrecedeItsDeletions(t *testing.T) {
 	edits := f.service.ReadAll(documentID).Edits
 	require.Equal(t, [][]byte{foreign, own}, [][]byte{edits[1].Data, edits[2].Data})
 }
+
+func TestOpenConnectionCountsAsUnstoredWhileItsAppendFails(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(storedEdit)
+	f.failAppends(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, false)
+	f.connectClient().sendMessage(yjs.MessageUpdate, offlineEdit)
+	f.waitUntil("the connection is counted", func() bool { return f.CountUnstoredConnections() == 1 })
+	require.Zero(t, f.queue.CountEntries())
+	f.service.SetInterceptor(nil)
+	f.waitUntil("the connection is no longer counted", func() bool { return f.CountUnstoredConnections() == 0 })
+}

@@ -149,7 +149,9 @@ func (a *appender) addUpdate(data []byte, isAdmitted bool) {
 	c, gate := a.connection, a.connection.handler.config.Gate
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.updates = append(a.updates, data)
+	if a.updates = append(a.updates, data); len(a.updates) == 1 {
+		c.appendWait.restart()
+	}
 	if isAdmitted && a.failure == nil {
 		a.admittedCount++
 		a.wakeWorker()
@@ -391,6 +393,11 @@ func (a *appender) dropUpdates(count int) {
 	defer a.mutex.Unlock()
 	clear(a.updates[:count])
 	a.updates, a.takenCount, a.admittedCount = a.updates[count:], a.takenCount-count, a.admittedCount-count
+	if len(a.updates) == 0 {
+		a.connection.appendWait.stop()
+	} else {
+		a.connection.appendWait.restart()
+	}
 }
 
 // resendEdits waits for the results of the later edits, and then sends all that may not be stored again.

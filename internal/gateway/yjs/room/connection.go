@@ -61,6 +61,8 @@ type connection struct {
 	appender  *appender
 	sequencer *sequencer
 	isBot     bool
+	// heldWait covers the updates of sequencer, and appendWait those of appender.
+	heldWait, appendWait updateWait
 
 	// room.mutex guards member.
 	member member
@@ -124,7 +126,7 @@ func (c *connection) joinRoom(options service.OpenOptions) {
 	c.room, c.sessionID, c.subject, c.isBot = h.acquireRoom(options.DocumentID), generateClientID(), options.Subject, options.IsBot
 	options.ClientID, options.SkipHistory, options.IgnoresPresence = c.sessionID, true, true
 	if options.Editor {
-		h.writerCount.Add(1)
+		h.addWriter(c)
 		h.config.Compaction.AddWriter(options.DocumentID)
 		// This precedes the linearizable read, so sync step 2 has the author's earlier edits.
 		c.appender, c.sequencer = newAppender(c, compaction.GetAppendFlags(options.KeepsDeleted)), newSequencer(c)

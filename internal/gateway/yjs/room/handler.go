@@ -84,9 +84,7 @@ type Handler struct {
 	releaser sync.WaitGroup
 	// roomBytes is the memory of all rooms.
 	roomBytes atomic.Int64
-	// writerCount counts the connections that may still add an entry to the queue.
-	writerCount atomic.Int64
-	refusals    *yprotocol.RefusalLimiter
+	refusals  *yprotocol.RefusalLimiter
 	// unfinishedDownloads holds the start of each client's first transfer since its last complete one.
 	unfinishedDownloads *lru.Cache[downloadKey, time.Time]
 
@@ -95,6 +93,8 @@ type Handler struct {
 	idleAuthors *simplelru.LRU[authorKey, author]
 	// unreleasedRooms also has the failed rooms that others have replaced in rooms.
 	unreleasedRooms map[*room]struct{}
+	// writers has the connections that may still add an entry to the queue.
+	writers map[*connection]struct{}
 }
 
 // authorKey has the subject because a client ID belongs to one.
@@ -121,7 +121,7 @@ func (l Limits) WithDefaults() Limits {
 // New returns a Handler, which stores no queued update until StartReleaser.
 func New(config Config) *Handler {
 	config.Limits = config.Limits.WithDefaults()
-	h := &Handler{config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}}
+	h := &Handler{config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}, writers: map[*connection]struct{}{}}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)
 	h.ctx, h.cancel = context.WithCancel(context.Background())

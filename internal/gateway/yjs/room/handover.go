@@ -40,7 +40,7 @@ func (c *connection) handOverUpdates() handover {
 	if (result.hasHeld || len(entry.Accepted) > 0) && c.appender.checkHistory() == nil && !result.isFinal(c.getFailure()) {
 		result.ticket = h.config.Queue.Add(entry)
 	}
-	h.writerCount.Add(-1)
+	h.removeWriter(c)
 	if result.ticket != nil {
 		// The write continues after Shutdown, until the node stops its store.
 		if err := h.config.Queue.Write(context.WithoutCancel(h.ctx), result.ticket); err != nil {
@@ -97,7 +97,7 @@ func (c *connection) finishWriting(result handover) {
 
 // WaitForHandovers returns when the queue has the unstored updates of every connection, or when ctx ends. It follows Shutdown.
 func (h *Handler) WaitForHandovers(ctx context.Context) {
-	waitUntil(ctx, func() bool { return h.writerCount.Load() == 0 })
+	waitUntil(ctx, func() bool { return h.countWriters() == 0 })
 }
 
 func waitUntil(ctx context.Context, condition func() bool) {

@@ -83,6 +83,7 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 	}
 	if len(s.backlog.Held) == 0 {
 		s.memory, s.timer = gate.NewReservation(admission.Edit), time.AfterFunc(heldCheckInterval, s.checkHeld)
+		c.heldWait.restart()
 	}
 	s.backlog.Held = append(s.backlog.Held, data)
 	if !s.isAnswerDue {
@@ -139,7 +140,7 @@ func (s *sequencer) takeBacklog() pending.Backlog {
 	defer s.mutex.Unlock()
 	backlog := s.backlog
 	s.backlog.Held = nil
-	s.shrinkMemory()
+	s.releaseMemory() // heldWait continues until the queue has the backlog.
 	return backlog
 }
 
@@ -153,7 +154,14 @@ func (s *sequencer) hasHeldUpdates() bool {
 func (s *sequencer) shrinkMemory() {
 	if len(s.backlog.Held) > 0 {
 		s.memory.Resize(min(computeHeldBytes(s.backlog.Held...), s.memory.GetSizeBytes()))
-	} else if s.timer != nil {
+		return
+	}
+	s.releaseMemory()
+	s.connection.heldWait.stop()
+}
+
+func (s *sequencer) releaseMemory() {
+	if s.timer != nil {
 		s.timer.Stop()
 		s.memory.Release()
 		s.memory, s.timer = nil, nil
