@@ -60,7 +60,13 @@ The rule above tells the two apart by their lineages, but three things did not c
 | Retained copies, through the history ID | Read, not reproduced: a transfer could continue a copy of the other history | The same |
 | A recovery whose other voters are intact, which reads no home shard | While the shard was unreachable, a replica of the first history recovered as a voter of the second | A query carries the lineage, and a replica of a fork answers as a lost one. That forces the read |
 
-The last case first seemed safe, because the old disk knew of boots that fenced the running ones. It appears once the other nodes have restarted a few times. The model has no such recovery: each of its recoveries reads the shard.
+The last case first seemed safe, because the old disk knew of boots that fenced the running ones. It appears once the other nodes have restarted a few times.
+
+The model at first had no recovery without a read of the shard. With that step it confirms the lineage in queries for equal generations (without it: mixed histories), and finds a case that the lineage misses, in 11 steps and without a fork of the shard.
+A document is revived, the home shard forgets that, and the document is revived again from an older disk of the same survivor. A survivor keeps its replica ID, and the second lineage includes the first.
+When the first disk returned, its replica voted in the second history with the first one's log, and the shard's record told it to stay. Such a disk is always void, so a void disk now reads the shard in every recovery, and keeps only the registered generation.
+
+The model had also let a fork forget every final deletion and every abandoned history. It now forgets only what the undone revival had made final, and more only if the mounted disks lack a report for an earlier one.
 
 ## Costs
 

@@ -23,8 +23,9 @@ type experiment struct {
 }
 
 var (
-	linearScope = scope{maxRevivalCount: 3, maxWriteCount: 3, maxSwapCount: 3}
-	forkedScope = scope{maxRevivalCount: 2, maxWriteCount: 3, maxSwapCount: 4, allowsForks: true}
+	linearScope          = scope{maxRevivalCount: 3, maxWriteCount: 3, maxSwapCount: 3}
+	forkedScope          = scope{maxRevivalCount: 2, maxWriteCount: 3, maxSwapCount: 4, allowsForks: true}
+	equalGenerationScope = scope{maxRevivalCount: 2, maxWriteCount: 3, maxSwapCount: 4, allowsForks: true, replacesSurvivors: true}
 
 	shortExperiments = []experiment{
 		{"the product", rules{}, linearScope, ""},
@@ -39,6 +40,9 @@ var (
 		{"a conflict erases", rules{conflictsErase: true}, linearScope, erasedEdits},
 		{"a conflict keeps", rules{conflictsKeep: true}, linearScope, hiddenContent},
 		{"a peer counts as the home shard", rules{trustsPeers: true}, scope{maxRevivalCount: 3, maxWriteCount: 3, maxSwapCount: 4}, displacedEdits},
+		{"void disks recover from their peers", rules{voidDisksTrustPeers: true}, linearScope, mixedHistories},
+		{"the lineage in queries alone", rules{voidDisksTrustPeers: true}, equalGenerationScope, ""},
+		{"neither the lineage in queries nor the void rule", rules{voidDisksTrustPeers: true, queriesOmitLineage: true}, equalGenerationScope, mixedHistories},
 		{"every tombstone erases", rules{everyTombstoneErases: true}, linearScope, displacedEdits},
 	}
 	longExperiments = []experiment{

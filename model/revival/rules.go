@@ -9,11 +9,17 @@ type rules struct {
 	// The other fields each break one rule.
 	voidDisksClaim, revivalsAreNumbered, recoversWhileIncomplete, createsWhileIncomplete bool
 	conflictsErase, trustsPeers, everyTombstoneErases, conflictsKeep, voidDisksServe     bool
+	voidDisksTrustPeers, queriesOmitLineage                                              bool
 }
 
 // isVoid reports whether the mounted disk of n lacks a revival for which n has reported.
 func (r rules) isVoid(n *node) bool {
 	return !r.isRelease030 && !r.voidDisksClaim && n.reportedNumber > n.mounted.reportedNumber
+}
+
+// answersAsLost reports whether a replica with own answers LOST to a query from one with asked.
+func (r rules) answersAsLost(own, asked record) bool {
+	return !r.queriesOmitLineage && location.GetLineage(own.toWire().Configuration).HasForkedFrom(asked.toWire().Configuration.Lineage)
 }
 
 func (r rules) judgeReplica(s *state, own replica, other record, source location.Source, isVoid bool) location.Verdict {

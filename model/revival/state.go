@@ -35,6 +35,8 @@ type record struct {
 	groupID, generation uint8
 	lineage, replaced   bitSet
 	isDeleted           bool
+	// origin identifies the write that issued the history, and ancestors those that it has replaced. Only the properties read them.
+	origin, ancestors bitSet
 }
 
 func (r record) exists() bool { return r.groupID != 0 }
@@ -83,7 +85,8 @@ type replica struct {
 	// mayBeErased says that the ID was deleted, or the operator has replaced the history, since the replica last served.
 	mayBeErased bool
 	// isAbandoned says that a revival was completed without the replica's history, so clients may have seen its ID free or deleted.
-	isAbandoned bool
+	// wasAbandoned is its value at the start of the last revival.
+	isAbandoned, wasAbandoned bool
 }
 
 type disk struct {
@@ -119,7 +122,8 @@ type state struct {
 	revivalNumber, oldRevivalNumber uint8
 	isIncomplete                    bool
 	// isDeletionFinal says that a complete shard has had a tombstone, and that no revival has lost it.
-	isDeletionFinal                   bool
+	// wasDeletionFinal is its value at the start of the last revival.
+	isDeletionFinal, wasDeletionFinal bool
 	groupCount, writeCount, swapCount uint8
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/location"
@@ -14,6 +15,7 @@ const (
 	displacedEdits  violation = "a serving document is erased or displaced"
 	erasedEdits     violation = "a replica is erased although its ID was not deleted and its history not replaced"
 	deletedIDServes violation = "a deleted or abandoned document serves"
+	mixedHistories  violation = "a replica recovers as a voter of another history"
 	hiddenContent   violation = "a replica of a deleted ID is neither erased nor set aside"
 )
 
@@ -22,6 +24,8 @@ type scope struct {
 	maxRevivalCount, maxWriteCount, maxSwapCount uint8
 	// allowsForks lets a revival start from a disk that predates the last one, if no mounted disk knows of that.
 	allowsForks bool
+	// replacesSurvivors gives the survivor of a document's revival a new replica ID, so only equal generations share IDs.
+	replacesSurvivors bool
 }
 
 // transition is one step that is being applied to a copy of a state.
@@ -51,6 +55,7 @@ var steps = []step{
 	{name: "claims its records and reports", apply: (*transition).reportRecords},
 	{name: "reads the home shard", apply: (*transition).readHomeShard},
 	{name: "hears from the other node", apply: (*transition).receiveRecords},
+	{name: "recovers from the other node's voters", apply: (*transition).recoverFromPeers},
 	{name: "the survivor catches up", isGlobal: true, apply: func(t *transition, _ *node) bool { t.survivor = t.shard; return true }},
 	{name: "the home shard is revived", isGlobal: true, apply: func(t *transition, _ *node) bool { return t.reviveShard(t.survivor, t.revivalNumber) }},
 	{name: "the home shard is revived from before its last revival", isGlobal: true, apply: (*transition).forkShard},
@@ -87,6 +92,7 @@ func (t *transition) startHistory(n *node, issued record) {
 	t.writeCount++
 	issued.generation = max(issued.generation, t.shard.lineage.getMinGeneration())
 	issued.lineage |= t.shard.lineage
+	issued.ancestors, issued.origin = issued.ancestors|issued.origin, 1<<t.writeCount
 	t.shard.registered, t.shard.isTentative = issued, false
 	n.mounted.replica, n.mounted.tombstone = replica{record: issued, isServing: true, hasServed: true}, record{}
 }
@@ -192,6 +198,10 @@ func (t *transition) compareRecords(n *node) {
 	if t.shard.isRegained {
 		source = location.SourceClaim
 	}
+	if own := stored.replica; t.isForkedSurvivor(own.record, registered) && !t.isIncomplete && !t.isRelease030 {
+		evidence := location.Evidence{Configuration: registered.toWire().Configuration, Source: source, IsRevived: true, IsVoid: t.isVoid(n)}
+		t.check(location.JudgeReplica(own.toWire().Configuration, registered.getReplicaID(), evidence) != location.VerdictKeep, mixedHistories)
+	}
 	if stored.replica.exists() {
 		switch t.judgeReplica(t.state, stored.replica, registered, source, t.isVoid(n)) {
 		case location.VerdictErase:
@@ -239,6 +249,28 @@ func (t *transition) receiveRecords(n *node) bool {
 	return true
 }
 
+// recoverFromPeers is a recovery whose other voters are all intact, which reads no home shard. Each history has one node, so
+// the replica must never get that far. The step assumes the worst: the other history has the same survivor, on the same nodes.
+func (t *transition) recoverFromPeers(n *node) bool {
+	own, other := n.mounted.replica, t.nodes[0].mounted.replica
+	if n == &t.nodes[0] {
+		other = t.nodes[1].mounted.replica
+	}
+	isMember := own.generation == other.generation || t.isForkedSurvivor(own.record, other.record)
+	if !own.isLive() || own.isServing || !other.isServing || own.groupID != other.groupID || !isMember {
+		return false
+	}
+	t.check(t.answersAsLost(other.record, own.record) || t.isVoid(n) && !t.voidDisksTrustPeers, mixedHistories)
+	return true
+}
+
+// isForkedSurvivor reports whether own may have its replica ID in the later history of other, which does not descend from it.
+// A survivor keeps its ID, and two revivals that do not know of each other may start from two disks of one survivor.
+func (t *transition) isForkedSurvivor(own, other record) bool {
+	return !t.replacesSurvivors && own.isLive() && other.isLive() && own.groupID == other.groupID &&
+		own.generation < other.generation && other.ancestors&own.origin == 0
+}
+
 // reviveShard starts from survivor, whose last revival has survivorNumber.
 func (t *transition) reviveShard(survivor shard, survivorNumber uint8) bool {
 	t.revivalNumber++
@@ -253,8 +285,10 @@ func (t *transition) reviveShard(survivor shard, survivorNumber uint8) bool {
 	t.shard.lineage |= 1 << id
 	t.survivor, t.isIncomplete = t.shard, true
 	t.isDeletionFinal = t.isDeletionFinal && survivor.registered.isDeleted
+	t.wasDeletionFinal = t.allowsForks && t.isDeletionFinal
 	t.visitReplicas(func(_ *disk, held *replica) {
 		held.isAbandoned = held.isAbandoned && !held.isSameHistory(survivor.registered)
+		held.wasAbandoned = t.allowsForks && held.isAbandoned
 	})
 	return t.revivalNumber <= t.maxRevivalCount
 }
@@ -266,12 +300,24 @@ func (t *transition) forkShard(*node) bool {
 	if !t.allowsForks || t.revivalNumber == 0 || slices.ContainsFunc(t.nodes[:], knowsLastRevival) {
 		return false
 	}
-	for index := range t.nodes {
-		t.nodes[index].reportedNumber = t.nodes[index].mounted.reportedNumber
+	// A history is issued only after a complete revival, so its disk has the report of every node for that.
+	var completeNumber uint8
+	for _, n := range t.nodes {
+		if held := n.mounted.replica; held.isLive() && !t.revivalsAreNumbered {
+			completeNumber = max(completeNumber, uint8(bits.Len8(uint8(held.lineage>>1))))
+		}
 	}
-	// The operator has returned the whole cluster to an earlier time, at which the previous revival may not have been complete.
-	t.isDeletionFinal = false
-	t.visitReplicas(func(_ *disk, held *replica) { held.isAbandoned = false })
+	keepsEarlierReports := true
+	for index := range t.nodes {
+		n := &t.nodes[index]
+		knownNumber := max(completeNumber, n.mounted.reportedNumber)
+		keepsEarlierReports = keepsEarlierReports && knownNumber >= min(n.reportedNumber, t.oldRevivalNumber)
+		n.reportedNumber = knownNumber
+	}
+	// The operator has returned the whole cluster to a time before the last revival. What was final then stays final,
+	// unless that time also precedes a report for an earlier revival, which no disk then knows to be complete.
+	t.isDeletionFinal = t.wasDeletionFinal && keepsEarlierReports
+	t.visitReplicas(func(_ *disk, held *replica) { held.isAbandoned = held.wasAbandoned && keepsEarlierReports })
 	return t.reviveShard(t.oldSurvivor, t.oldRevivalNumber)
 }
 

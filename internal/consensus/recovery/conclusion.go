@@ -48,7 +48,8 @@ func (s *survey) concludeRecovery(answers round) {
 	voters := answers.selectVoters(newest)
 	// Each half of a configuration has at most one voter in a failure domain, so the others know what that one did.
 	isShardInDoubt := isShard && (voters.countLostDomains() > 1 || s.shardIndexes.isSuperseded(s.key, newest) || s.isBelowInheritedShard(answers))
-	needsHomeRead := isShardInDoubt || !isShard && !voters.isIntact()
+	// Intact voters may belong to a history that has a void disk's replica ID but not its log.
+	needsHomeRead := isShardInDoubt || !isShard && (!voters.isIntact() || s.handler.IsVoid(s.key))
 	switch {
 	case (isShard || location.IsMoving(newest)) && s.repeated != newest:
 		// The answers of one round are from different times. An outgoing owner may have committed with an

@@ -42,6 +42,8 @@ type Handler interface {
 	DescribeDelay(key string) *wire.Error
 	// DescribeUpgradeDelay returns what a survey of key has to wait for (rule 11), or "" if it may start.
 	DescribeUpgradeDelay(key string) string
+	// IsVoid reports whether the disk lacks a revival of the home shard of key for which its node has reported.
+	IsVoid(key string) bool
 }
 
 // Recovery runs the comparisons of one node.

@@ -96,8 +96,9 @@ func JudgeReplica(own *wire.Configuration, replicaID uint64, evidence Evidence) 
 	case !evidence.IsRevived:
 		// Release 0.1.0 revived home shards without a trace, so another group may be registered all the same.
 		return chooseVerdict(!isSameGroup && evidence.Source != SourcePeer, VerdictConflict, VerdictKeep)
-	case isSameGroup && other.Generation > own.Generation && !isExcluded && isInformed:
-		// A restore into an empty document starts a generation through the group's own log.
+	case isSameGroup && other.Generation > own.Generation && !isExcluded && isInformed && !evidence.IsVoid:
+		// A restore into an empty document starts a generation through the group's own log, and a survivor keeps its replica ID.
+		// A void disk of that survivor may hold the edits of another revival, which the registered one did not know of.
 		return VerdictKeep
 	case evidence.Source == SourcePeer:
 		return VerdictConflict

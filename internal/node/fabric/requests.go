@@ -211,7 +211,7 @@ func (w wiring) ReadHomeShard(key string, done func(*wire.Record, *wire.Error)) 
 // RequestComparison implements replication.Registry.
 func (w wiring) RequestComparison(key string) { w.directory.RequestComparison(key) }
 
-// IsVoid implements replication.Registry.
+// IsVoid implements replication.Registry and recovery.Handler.
 func (w wiring) IsVoid(key string) bool { return w.directory.IsVoid(key) }
 
 // ReadHomeShardBatch implements recovery.Handler.

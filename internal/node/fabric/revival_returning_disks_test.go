@@ -15,6 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/operations"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 func TestOriginalDisksReturnAfterARevivalIfEachNodeIsDrainedFirst(t *testing.T) {
@@ -276,6 +277,73 @@ func TestReplicaOfAForkedRevivalDoesNotJoinTheOtherHistory(t *testing.T) {
 	c.RunFor(time.Minute)
 	c.requireEditsAtAllNodes("a", "second", "third")
 	require.Equal(t, []string{"a", "first"}, c.salvageEdits())
+}
+
+// A survivor keeps its replica ID, so the second history has a member for the first one's disk. Its lineage includes the first's.
+func TestSurvivorOfTwoRevivalsDoesNotBringOneHistoryIntoTheOther(t *testing.T) {
+	c, key := startClusterForShardLoss(t), location.DocumentKey(documentID)
+	siteIndex := c.listAreasWithoutShard()[0]
+	c.appendEdits(siteIndex, 1, "a")
+	c.RunFor(time.Minute)
+	survivor := c.listRankedReplicas()[0]
+	c.detachDisks(c.listRankedReplicas()[1:])
+	c.restartAllNodes()
+	earlyImages := c.copyAllImages()
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+	c.appendEdits(siteIndex, 2, "first", "again")
+	c.RunFor(time.Minute)
+	firstImage := c.copyAllImages()[slices.Index(c.Nodes(), survivor)]
+
+	c.rollBackAllNodes(earlyImages)
+	c.prepareShardRollback()()
+	c.reviveHomeShard()
+	c.RunFor(time.Minute)
+	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(key, true).Condition)
+	c.appendEdits(siteIndex, 2, "second")
+	c.restartAllNodes()
+	c.RunFor(time.Minute)
+	c.requireEditsAtAllNodes("a", "second")
+
+	holders := c.listHolders()
+	shardHolders := slices.DeleteFunc(c.listShardHolders(location.HomeShardKey(key)), func(node *world.Node) bool { return slices.Contains(holders, node) })
+	for _, node := range append(shardHolders, survivor) {
+		node.Crash()
+	}
+	missedDisks{c, []*world.Node{survivor}, []world.Image{firstImage}}.mountDisks(1)
+	replicas := getFabric(survivor).Engine().Catalog()
+	assert.True(t, replicas.IsRecovering(replicas.FindState(key)), "the replica with the edit \"first\" votes in the other history")
+	for _, node := range shardHolders {
+		node.Start()
+	}
+	c.RunFor(2 * time.Minute)
+	c.appendEdits(siteIndex, 3, "third")
+	c.requireEditsAtAllNodes("a", "second", "third")
+	require.Equal(t, []string{"a", "first", "again"}, c.salvageEdits())
+}
+
+// The entry node keeps running, so its feed has a head with the generation and the epoch of the other history.
+func TestFeedFollowsAForkOfItsHistory(t *testing.T) {
+	c := forkDocument(t)
+	siteIndex := c.listAreasWithoutShard()[1]
+	session := c.openSession(siteIndex, service.OpenOptions{})
+	c.RunFor(time.Second)
+	require.Equal(t, []string{"a", "second"}, session.contents)
+
+	page := c.submitRead(siteIndex, 0).Page
+	deliver := func(historyID, generation uint64) {
+		pushed := &wire.Page{HistoryId: historyID, Generation: generation, Epoch: page.Epoch, Owner: page.Owner, Seq: page.Seq}
+		for _, node := range c.getSiteNodes(siteIndex) {
+			c.getSiteNodes(siteIndex)[0].Do(func() {
+				delivery := &wire.Message{Key: location.DocumentKey(documentID), Body: &wire.Message_Delivery{Delivery: &wire.Delivery{Page: pushed}}}
+				getFabric(c.getSiteNodes(siteIndex)[0]).Maintenance().Links.GetPeer(node.Self).Send(delivery)
+			})
+		}
+		c.RunFor(time.Second)
+	}
+	deliver(c.historyIDs[0]-1, page.Generation-1)
+	require.Nil(t, session.failure, "a late page of an earlier generation of the group")
+	deliver(c.historyIDs[0], page.Generation)
+	require.Equal(t, wire.NewHistoryChange(c.historyIDs[1]).Code, session.failure.GetCode())
 }
 
 func TestForkedRevivalsOfADocumentAreSeparateHistories(t *testing.T) {
