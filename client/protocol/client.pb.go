@@ -1817,7 +1817,9 @@ type Edit struct {
 	ClientSeq uint64                 `protobuf:"varint,3,opt,name=client_seq,json=clientSeq,proto3" json:"client_seq,omitempty"`
 	Data      []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// The "sub" of the author's token, if it had one.
-	Subject       string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	Subject string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Unix time at which the owner ordered the edit. It never falls within a document. It is 0 for an edit of release 0.3.0 or earlier.
+	TimeMs        int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1885,6 +1887,13 @@ func (x *Edit) GetSubject() string {
 		return x.Subject
 	}
 	return ""
+}
+
+func (x *Edit) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 // SetPresence replaces the session's ephemeral state, such as a cursor. It is never stored, and
@@ -3478,14 +3487,15 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\f_invalid_seqJ\x04\b\v\x10\x10\"0\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x82\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x9b\x01\n" +
 	"\x04Edit\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
 	"\n" +
 	"client_seq\x18\x03 \x01(\x04R\tclientSeq\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\asubject\x18\x05 \x01(\tR\asubject\"!\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\x12\x17\n" +
+	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\"!\n" +
 	"\vSetPresence\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"G\n" +
 	"\x0fPresenceChanges\x124\n" +

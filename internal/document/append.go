@@ -135,7 +135,7 @@ func (p *pipeline) acceptEdit(author *client, edit *wire.Edit, footprint *yjs.Fo
 	if p.state.Seq == p.firstSeq {
 		command.OwnerSite = p.split.env.Self.Site
 	}
-	edit.Seq, edit.ClientId = p.state.Seq, author.id
+	edit.Seq, edit.ClientId, edit.TimeMs = p.state.Seq, author.id, p.advanceTime()
 	command.Edits = append(command.Edits, edit)
 	p.proposeRetention(command)
 	if isLargeEdit(data) {

@@ -125,7 +125,7 @@ func (b *batch) detachLargeEdit(partIndexes []uint64) {
 	edit := b.command.Edits[0]
 	b.command.LargeEdit = &wire.LargeEdit{Seq: edit.Seq, PartIndexes: partIndexes, SizeBytes: uint64(len(edit.Data))}
 	b.command.Edits = []*wire.Edit{
-		{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Subject: edit.Subject, Data: getLoggedData(edit.Data)},
+		{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Subject: edit.Subject, TimeMs: edit.TimeMs, Data: getLoggedData(edit.Data)},
 	}
 	b.largeEdit = edit
 }

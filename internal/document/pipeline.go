@@ -50,6 +50,8 @@ type pipeline struct {
 	hasOtherData bool
 	// isReservedForRestore is set from the proposal of the configuration that starts a restore's history.
 	isReservedForRestore bool
+	// unsavedMarks go into the next log entry.
+	unsavedMarks []*wire.DutyMark
 }
 
 // batch is one log entry: the commands that arrived in one turn.
@@ -137,6 +139,7 @@ func (s *Split) Flush() {
 		if next.parts != nil {
 			next.command.LargeEdit.PartIndexes = appendIndexes(nil, next.parts)
 		}
+		p.completeCommand(&next.command)
 		next.index = s.log.Propose(disk.Encode(&next.command))
 	}
 }
@@ -165,6 +168,9 @@ func (s *Split) NotifyApplied() {
 		if applied.page != nil {
 			s.publish(applied.page)
 		}
+	}
+	if s.observer != nil {
+		s.observer.HandleChange()
 	}
 }
 

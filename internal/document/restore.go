@@ -128,6 +128,7 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 	for _, edit := range part.Edits {
 		state.Seq++
 		state.EditBytes += uint64(len(edit.Data))
+		state.TimeMs = max(state.TimeMs, edit.TimeMs)
 	}
 	return nil
 }

@@ -175,7 +175,8 @@ func (c *client) getPermanentBytes() uint64 {
 // sweepWindows applies the watermarks to the next stored windows. A sweep keeps pace with the edits that
 // make the watermarks advance, and is a short step of each checkpoint.
 func (t *clientTable) sweepWindows() {
-	remainingCount := min(max(minSweptCount, sweptPerEdit*t.unsweptEditCount), maxSweptCount)
+	// A checkpoint of dense batches writes more than maxSweptCount windows, and the sweep must not fall behind those.
+	remainingCount := max(min(max(minSweptCount, sweptPerEdit*t.unsweptEditCount), maxSweptCount), t.unsweptEditCount)
 	t.unsweptEditCount = 0
 	if len(t.counts.SweepCursor) == 0 {
 		if !t.counts.NeedsSweep {

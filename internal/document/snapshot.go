@@ -49,6 +49,7 @@ func (p *pipeline) isSuperseded(base *wire.SnapshotBase) bool {
 func (s *Split) acceptSnapshot(snapshot *wire.Snapshot, partIndexes []uint64, next *wire.DocumentState) {
 	command := s.pipeline.reserveBatch(min(len(snapshot.Data), partBytes) + editOverheadBytes)
 	setSnapshot(command, snapshot, partIndexes)
+	command.KeepsUnarchived = s.observer != nil && s.observer.KeepsUnarchived()
 	s.pipeline.state = next
 	s.pipeline.index.recordSnapshot(command)
 	if next.ParkedBytes > 0 {
@@ -136,5 +137,10 @@ func (s *Split) applySnapshot(index uint64, command *wire.DocumentCommand) {
 	for _, large := range s.state.LargeEdits {
 		firstNeededIndex = min(firstNeededIndex, large.PartIndexes[0])
 	}
-	s.log.TruncateLog(firstNeededIndex - 1)
+	if s.state.ReplacedIndex = 0; command.KeepsUnarchived {
+		s.state.ReplacedIndex = firstNeededIndex - 1
+		s.truncateArchived()
+	} else {
+		s.log.TruncateLog(firstNeededIndex - 1)
+	}
 }

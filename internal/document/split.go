@@ -61,6 +61,8 @@ type Split struct {
 	content Content
 	// pipeline is nil unless the owner has accepted a command in its epoch.
 	pipeline *pipeline
+	// observer is nil unless an owner has duties.
+	observer Observer
 }
 
 // New loads a split from its last checkpoint.
@@ -122,9 +124,11 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	}
 	if command.FenceCounts != nil {
 		s.state.FenceCounts = command.FenceCounts.CloneVT()
-		if len(command.Edits)+len(command.SnapshotPart) == 0 && command.Snapshot == nil && command.Restore == nil {
-			s.log.NoteControlEntry(entry.Index)
-		}
+	}
+	if isChange(command) || len(command.SnapshotPart) > 0 {
+		s.recordChange(entry, command)
+	} else {
+		s.log.NoteControlEntry(entry.Index)
 	}
 	if command.OwnerSite != "" {
 		s.recordEpochStart(entry.Term, command.OwnerSite)
@@ -155,6 +159,9 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	}
 	if command.Snapshot != nil {
 		s.applySnapshot(entry.Index, command)
+	}
+	if len(command.DutyMarks) > 0 {
+		s.applyMarks(command.DutyMarks)
 	}
 }
 

@@ -22,6 +22,9 @@ type Counts struct {
 
 // Catalog holds the metadata of one node's replicas.
 type Catalog struct {
+	// OnWrite, unless it is nil, receives each state that WriteState stores. It must not use the catalog.
+	OnWrite func(key string, state *wire.ReplicaState)
+
 	env *host.Environment
 	// pinned holds the states of the loaded replicas, which may be newer than the stored ones.
 	pinned  map[string]*wire.ReplicaState
@@ -137,6 +140,9 @@ func (c *Catalog) WriteState(key string, state *wire.ReplicaState) {
 	}
 	c.index.setPending(key, HasPendingWork(state))
 	c.env.Disk.Set(Active.Table().Key(key), disk.Encode(state))
+	if c.OnWrite != nil {
+		c.OnWrite(key, state)
+	}
 }
 
 // MarkRecovered is WriteState for a replica that takes part in its group from now on.

@@ -125,6 +125,9 @@ func (a *applier) writeCheckpoint() {
 	if a.machine != nil {
 		a.machine.Checkpoint()
 	}
+	if holder, hasDuties := a.machine.(DutyHolder); hasDuties {
+		r.state.SettledDuties, r.state.SettledGeneration = holder.GetSettledDuties()
+	}
 	applied, truncated := r.log.Applied(), r.log.Truncated()
 	r.state.CheckpointTerm, r.state.CheckpointIndex = applied.Term, applied.Index
 	r.state.TruncatedTerm, r.state.TruncatedIndex = truncated.Term, truncated.Index

@@ -54,7 +54,7 @@ func (e *Engine) unloadIdleReplicas() {
 			break
 		}
 		e.unloadCursor--
-		if replica := e.loaded[e.unloadCursor]; replica.isIdle(isMemoryShort) {
+		if replica := e.loaded[e.unloadCursor]; replica.isIdle(isMemoryShort) && (isMemoryShort || replica.prepareClose()) {
 			replica.closeIdle()
 			budget -= idleChecksPerUnload
 		}

@@ -21,6 +21,53 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Duty is work that a document's owner does in the background after each change.
+type Duty int32
+
+const (
+	Duty_DUTY_ARCHIVE Duty = 0
+	Duty_DUTY_FEED    Duty = 1
+)
+
+// Enum value maps for Duty.
+var (
+	Duty_name = map[int32]string{
+		0: "DUTY_ARCHIVE",
+		1: "DUTY_FEED",
+	}
+	Duty_value = map[string]int32{
+		"DUTY_ARCHIVE": 0,
+		"DUTY_FEED":    1,
+	}
+)
+
+func (x Duty) Enum() *Duty {
+	p := new(Duty)
+	*p = x
+	return p
+}
+
+func (x Duty) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Duty) Descriptor() protoreflect.EnumDescriptor {
+	return file_bivane_disk_v1_disk_proto_enumTypes[0].Descriptor()
+}
+
+func (Duty) Type() protoreflect.EnumType {
+	return &file_bivane_disk_v1_disk_proto_enumTypes[0]
+}
+
+func (x Duty) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Duty.Descriptor instead.
+func (Duty) EnumDescriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{0}
+}
+
 // ReplicaState is the metadata of one replica.
 type ReplicaState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -53,8 +100,11 @@ type ReplicaState struct {
 	FirstIndex uint64 `protobuf:"varint,21,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// The applied entries after truncated_index that are no commands. It omits those of disk format 2.
 	ControlIndexes []uint64 `protobuf:"varint,22,rep,packed,name=control_indexes,json=controlIndexes,proto3" json:"control_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Bit n is set if Duty n had no work at the checkpoint, in settled_generation. A replica of an earlier release has none.
+	SettledDuties     uint32 `protobuf:"varint,340,opt,name=settled_duties,json=settledDuties,proto3" json:"settled_duties,omitempty"`
+	SettledGeneration uint64 `protobuf:"varint,341,opt,name=settled_generation,json=settledGeneration,proto3" json:"settled_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -211,6 +261,20 @@ func (x *ReplicaState) GetControlIndexes() []uint64 {
 		return x.ControlIndexes
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetSettledDuties() uint32 {
+	if x != nil {
+		return x.SettledDuties
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetSettledGeneration() uint64 {
+	if x != nil {
+		return x.SettledGeneration
+	}
+	return 0
 }
 
 // ClosedTerm lets an owner continue its term after it has closed its group.
@@ -372,8 +436,15 @@ type DocumentCommand struct {
 	// If set, it replaces the document's stored one. Cluster version 4 has neither this field nor the next.
 	YjsCheckpoint *YjsCheckpoint `protobuf:"bytes,30,opt,name=yjs_checkpoint,json=yjsCheckpoint,proto3" json:"yjs_checkpoint,omitempty"`
 	ParkingChange *ParkingChange `protobuf:"bytes,31,opt,name=parking_change,json=parkingChange,proto3" json:"parking_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The fields below need cluster version 5.
+	// Unix time of the command. It is omitted if it is that of the last edit.
+	TimeMs int64 `protobuf:"varint,340,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Each replaces the mark of its duty.
+	DutyMarks []*DutyMark `protobuf:"bytes,341,rep,name=duty_marks,json=dutyMarks,proto3" json:"duty_marks,omitempty"`
+	// The entries that snapshot replaces stay in the log until the archive has them.
+	KeepsUnarchived bool `protobuf:"varint,342,opt,name=keeps_unarchived,json=keepsUnarchived,proto3" json:"keeps_unarchived,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DocumentCommand) Reset() {
@@ -532,6 +603,195 @@ func (x *DocumentCommand) GetParkingChange() *ParkingChange {
 	return nil
 }
 
+func (x *DocumentCommand) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *DocumentCommand) GetDutyMarks() []*DutyMark {
+	if x != nil {
+		return x.DutyMarks
+	}
+	return nil
+}
+
+func (x *DocumentCommand) GetKeepsUnarchived() bool {
+	if x != nil {
+		return x.KeepsUnarchived
+	}
+	return false
+}
+
+// DutyMark is the watermark of a duty: it is done for the entries of history_id up to index.
+type DutyMark struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Duty      Duty                   `protobuf:"varint,1,opt,name=duty,proto3,enum=bivane.disk.v1.Duty" json:"duty,omitempty"`
+	HistoryId uint64                 `protobuf:"fixed64,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Index     uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// DocumentState.logged_bytes at index.
+	LoggedBytes uint64 `protobuf:"varint,4,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	// No change after index has an earlier time.
+	PendingSinceMs int64            `protobuf:"varint,5,opt,name=pending_since_ms,json=pendingSinceMs,proto3" json:"pending_since_ms,omitempty"`
+	Archive        *ArchiveProgress `protobuf:"bytes,6,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DutyMark) Reset() {
+	*x = DutyMark{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DutyMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DutyMark) ProtoMessage() {}
+
+func (x *DutyMark) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DutyMark.ProtoReflect.Descriptor instead.
+func (*DutyMark) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DutyMark) GetDuty() Duty {
+	if x != nil {
+		return x.Duty
+	}
+	return Duty_DUTY_ARCHIVE
+}
+
+func (x *DutyMark) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *DutyMark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *DutyMark) GetLoggedBytes() uint64 {
+	if x != nil {
+		return x.LoggedBytes
+	}
+	return 0
+}
+
+func (x *DutyMark) GetPendingSinceMs() int64 {
+	if x != nil {
+		return x.PendingSinceMs
+	}
+	return 0
+}
+
+func (x *DutyMark) GetArchive() *ArchiveProgress {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+// ArchiveProgress describes the objects that the archive has of a document.
+type ArchiveProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The document's seq at DutyMark.index.
+	Seq uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The log index of the last base, or 0, and DocumentState.logged_bytes at that index.
+	BaseIndex       uint64 `protobuf:"varint,2,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	BaseLoggedBytes uint64 `protobuf:"varint,3,opt,name=base_logged_bytes,json=baseLoggedBytes,proto3" json:"base_logged_bytes,omitempty"`
+	// The segments since the whole log was last uploaded.
+	SegmentCount uint32 `protobuf:"varint,4,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	// The histories that revivals have continued as this one.
+	Ancestors     []*Ancestor `protobuf:"bytes,5,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveProgress) Reset() {
+	*x = ArchiveProgress{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveProgress) ProtoMessage() {}
+
+func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveProgress.ProtoReflect.Descriptor instead.
+func (*ArchiveProgress) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ArchiveProgress) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetBaseIndex() uint64 {
+	if x != nil {
+		return x.BaseIndex
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetBaseLoggedBytes() uint64 {
+	if x != nil {
+		return x.BaseLoggedBytes
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetSegmentCount() uint32 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
 // YjsCheckpoint says which Yjs elements a document has, so that a new owner need not read all of its content.
 type YjsCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -548,7 +808,7 @@ type YjsCheckpoint struct {
 
 func (x *YjsCheckpoint) Reset() {
 	*x = YjsCheckpoint{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +820,7 @@ func (x *YjsCheckpoint) String() string {
 func (*YjsCheckpoint) ProtoMessage() {}
 
 func (x *YjsCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +833,7 @@ func (x *YjsCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YjsCheckpoint.ProtoReflect.Descriptor instead.
 func (*YjsCheckpoint) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *YjsCheckpoint) GetSeq() uint64 {
@@ -617,7 +877,7 @@ type ParkingChange struct {
 
 func (x *ParkingChange) Reset() {
 	*x = ParkingChange{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +889,7 @@ func (x *ParkingChange) String() string {
 func (*ParkingChange) ProtoMessage() {}
 
 func (x *ParkingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +902,7 @@ func (x *ParkingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkingChange.ProtoReflect.Descriptor instead.
 func (*ParkingChange) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ParkingChange) GetAdded() []*ParkedUpdate {
@@ -683,7 +943,7 @@ type ClientRetention struct {
 
 func (x *ClientRetention) Reset() {
 	*x = ClientRetention{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +955,7 @@ func (x *ClientRetention) String() string {
 func (*ClientRetention) ProtoMessage() {}
 
 func (x *ClientRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +968,7 @@ func (x *ClientRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientRetention.ProtoReflect.Descriptor instead.
 func (*ClientRetention) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClientRetention) GetTrimmed() *Watermark {
@@ -744,7 +1004,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +1016,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +1029,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Watermark) GetSeq() uint64 {
@@ -805,7 +1065,7 @@ type ClientCounts struct {
 
 func (x *ClientCounts) Reset() {
 	*x = ClientCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +1077,7 @@ func (x *ClientCounts) String() string {
 func (*ClientCounts) ProtoMessage() {}
 
 func (x *ClientCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +1090,7 @@ func (x *ClientCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientCounts.ProtoReflect.Descriptor instead.
 func (*ClientCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClientCounts) GetUntrimmedCount() uint32 {
@@ -880,7 +1140,7 @@ type LargeEdit struct {
 
 func (x *LargeEdit) Reset() {
 	*x = LargeEdit{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1152,7 @@ func (x *LargeEdit) String() string {
 func (*LargeEdit) ProtoMessage() {}
 
 func (x *LargeEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1165,7 @@ func (x *LargeEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LargeEdit.ProtoReflect.Descriptor instead.
 func (*LargeEdit) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{9}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LargeEdit) GetSeq() uint64 {
@@ -956,14 +1216,23 @@ type DocumentState struct {
 	// The seq of the stored YjsCheckpoint.
 	YjsCheckpointSeq uint64 `protobuf:"varint,30,opt,name=yjs_checkpoint_seq,json=yjsCheckpointSeq,proto3" json:"yjs_checkpoint_seq,omitempty"`
 	// The size of the stored ParkedUpdates. It is 0 only without any.
-	ParkedBytes   uint64 `protobuf:"varint,31,opt,name=parked_bytes,json=parkedBytes,proto3" json:"parked_bytes,omitempty"`
+	ParkedBytes uint64 `protobuf:"varint,31,opt,name=parked_bytes,json=parkedBytes,proto3" json:"parked_bytes,omitempty"`
+	// The log index and the Unix time of the last command that was a change. Cluster version 4 sets no field below.
+	ChangedIndex uint64 `protobuf:"varint,340,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	TimeMs       int64  `protobuf:"varint,341,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The size of the changes and their parts so far.
+	LoggedBytes uint64 `protobuf:"varint,342,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	// Indexed by Duty.
+	DutyMarks []*DutyMark `protobuf:"bytes,343,rep,name=duty_marks,json=dutyMarks,proto3" json:"duty_marks,omitempty"`
+	// If not 0, the entries up to this index are in the log only until the archive has them.
+	ReplacedIndex uint64 `protobuf:"varint,344,opt,name=replaced_index,json=replacedIndex,proto3" json:"replaced_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocumentState) Reset() {
 	*x = DocumentState{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1244,7 @@ func (x *DocumentState) String() string {
 func (*DocumentState) ProtoMessage() {}
 
 func (x *DocumentState) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1257,7 @@ func (x *DocumentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentState.ProtoReflect.Descriptor instead.
 func (*DocumentState) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{10}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DocumentState) GetSeq() uint64 {
@@ -1103,6 +1372,41 @@ func (x *DocumentState) GetParkedBytes() uint64 {
 	return 0
 }
 
+func (x *DocumentState) GetChangedIndex() uint64 {
+	if x != nil {
+		return x.ChangedIndex
+	}
+	return 0
+}
+
+func (x *DocumentState) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *DocumentState) GetLoggedBytes() uint64 {
+	if x != nil {
+		return x.LoggedBytes
+	}
+	return 0
+}
+
+func (x *DocumentState) GetDutyMarks() []*DutyMark {
+	if x != nil {
+		return x.DutyMarks
+	}
+	return nil
+}
+
+func (x *DocumentState) GetReplacedIndex() uint64 {
+	if x != nil {
+		return x.ReplacedIndex
+	}
+	return 0
+}
+
 // FenceCounts holds the lowest count that an attempt of each kind must carry (I11). It is immutable. Appends
 // have their own, so that the fence of a snapshot or a move delays no edit.
 type FenceCounts struct {
@@ -1123,7 +1427,7 @@ type FenceCounts struct {
 
 func (x *FenceCounts) Reset() {
 	*x = FenceCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1439,7 @@ func (x *FenceCounts) String() string {
 func (*FenceCounts) ProtoMessage() {}
 
 func (x *FenceCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1452,7 @@ func (x *FenceCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceCounts.ProtoReflect.Descriptor instead.
 func (*FenceCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{11}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FenceCounts) GetAppends() uint64 {
@@ -1205,7 +1509,7 @@ type RefusedEdit struct {
 
 func (x *RefusedEdit) Reset() {
 	*x = RefusedEdit{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1521,7 @@ func (x *RefusedEdit) String() string {
 func (*RefusedEdit) ProtoMessage() {}
 
 func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1534,7 @@ func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedEdit.ProtoReflect.Descriptor instead.
 func (*RefusedEdit) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RefusedEdit) GetEditHash() uint64 {
@@ -1258,7 +1562,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1574,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1587,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{13}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -1323,7 +1627,7 @@ type ClientWindow struct {
 
 func (x *ClientWindow) Reset() {
 	*x = ClientWindow{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1639,7 @@ func (x *ClientWindow) String() string {
 func (*ClientWindow) ProtoMessage() {}
 
 func (x *ClientWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1652,7 @@ func (x *ClientWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWindow.ProtoReflect.Descriptor instead.
 func (*ClientWindow) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{14}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClientWindow) GetLastClientSeq() uint64 {
@@ -1417,7 +1721,7 @@ type InitialShards struct {
 
 func (x *InitialShards) Reset() {
 	*x = InitialShards{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1733,7 @@ func (x *InitialShards) String() string {
 func (*InitialShards) ProtoMessage() {}
 
 func (x *InitialShards) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1746,7 @@ func (x *InitialShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialShards.ProtoReflect.Descriptor instead.
 func (*InitialShards) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{15}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InitialShards) GetShards() []*KeyedRecord {
@@ -1468,7 +1772,7 @@ type RetainedCopy struct {
 
 func (x *RetainedCopy) Reset() {
 	*x = RetainedCopy{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1784,7 @@ func (x *RetainedCopy) String() string {
 func (*RetainedCopy) ProtoMessage() {}
 
 func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1797,7 @@ func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedCopy.ProtoReflect.Descriptor instead.
 func (*RetainedCopy) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{16}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetainedCopy) GetStorageId() uint64 {
@@ -1559,7 +1863,7 @@ type PendingUpdates struct {
 
 func (x *PendingUpdates) Reset() {
 	*x = PendingUpdates{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1875,7 @@ func (x *PendingUpdates) String() string {
 func (*PendingUpdates) ProtoMessage() {}
 
 func (x *PendingUpdates) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1888,7 @@ func (x *PendingUpdates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpdates.ProtoReflect.Descriptor instead.
 func (*PendingUpdates) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{17}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PendingUpdates) GetDocumentId() string {
@@ -1661,7 +1965,7 @@ var File_bivane_disk_v1_disk_proto protoreflect.FileDescriptor
 
 const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\x9f\x05\n" +
+	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\xf7\x05\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -1685,7 +1989,9 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"closedTerm\x12\x1f\n" +
 	"\vfirst_index\x18\x15 \x01(\x04R\n" +
 	"firstIndex\x12'\n" +
-	"\x0fcontrol_indexes\x18\x16 \x03(\x04R\x0econtrolIndexes\"Z\n" +
+	"\x0fcontrol_indexes\x18\x16 \x03(\x04R\x0econtrolIndexes\x12&\n" +
+	"\x0esettled_duties\x18\xd4\x02 \x01(\rR\rsettledDuties\x12.\n" +
+	"\x12settled_generation\x18\xd5\x02 \x01(\x04R\x11settledGeneration\"Z\n" +
 	"\n" +
 	"ClosedTerm\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x12\n" +
@@ -1695,7 +2001,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\tCleanStop\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"\xf6\x06\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\xf6\a\n" +
 	"\x0fDocumentCommand\x12!\n" +
 	"\fprevious_seq\x18\x01 \x01(\x04R\vpreviousSeq\x12*\n" +
 	"\x05edits\x18\x02 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x124\n" +
@@ -1717,7 +2023,26 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0fanonymous_count\x18\x1a \x01(\rR\x0eanonymousCount\x12F\n" +
 	"\x0frebuilt_clients\x18\x1b \x03(\v2\x1d.bivane.wire.v1.ClientHistoryR\x0erebuiltClients\x12D\n" +
 	"\x0eyjs_checkpoint\x18\x1e \x01(\v2\x1d.bivane.disk.v1.YjsCheckpointR\ryjsCheckpoint\x12D\n" +
-	"\x0eparking_change\x18\x1f \x01(\v2\x1d.bivane.disk.v1.ParkingChangeR\rparkingChange\"\x8a\x01\n" +
+	"\x0eparking_change\x18\x1f \x01(\v2\x1d.bivane.disk.v1.ParkingChangeR\rparkingChange\x12\x18\n" +
+	"\atime_ms\x18\xd4\x02 \x01(\x03R\x06timeMs\x128\n" +
+	"\n" +
+	"duty_marks\x18\xd5\x02 \x03(\v2\x18.bivane.disk.v1.DutyMarkR\tdutyMarks\x12*\n" +
+	"\x10keeps_unarchived\x18\xd6\x02 \x01(\bR\x0fkeepsUnarchived\"\xf1\x01\n" +
+	"\bDutyMark\x12(\n" +
+	"\x04duty\x18\x01 \x01(\x0e2\x14.bivane.disk.v1.DutyR\x04duty\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\x06R\thistoryId\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
+	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\x12(\n" +
+	"\x10pending_since_ms\x18\x05 \x01(\x03R\x0ependingSinceMs\x129\n" +
+	"\aarchive\x18\x06 \x01(\v2\x1f.bivane.disk.v1.ArchiveProgressR\aarchive\"\xcb\x01\n" +
+	"\x0fArchiveProgress\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
+	"\n" +
+	"base_index\x18\x02 \x01(\x04R\tbaseIndex\x12*\n" +
+	"\x11base_logged_bytes\x18\x03 \x01(\x04R\x0fbaseLoggedBytes\x12#\n" +
+	"\rsegment_count\x18\x04 \x01(\rR\fsegmentCount\x126\n" +
+	"\tancestors\x18\x05 \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\"\x8a\x01\n" +
 	"\rYjsCheckpoint\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12%\n" +
 	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\x12\x1a\n" +
@@ -1745,7 +2070,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12!\n" +
 	"\fpart_indexes\x18\x02 \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xe1\x05\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa7\a\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -1764,7 +2089,13 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x10client_retention\x18\x19 \x01(\v2\x1f.bivane.disk.v1.ClientRetentionR\x0fclientRetention\x12A\n" +
 	"\rclient_counts\x18\x1a \x01(\v2\x1c.bivane.disk.v1.ClientCountsR\fclientCounts\x12,\n" +
 	"\x12yjs_checkpoint_seq\x18\x1e \x01(\x04R\x10yjsCheckpointSeq\x12!\n" +
-	"\fparked_bytes\x18\x1f \x01(\x04R\vparkedBytesJ\x04\b\x06\x10\a\"\xe3\x01\n" +
+	"\fparked_bytes\x18\x1f \x01(\x04R\vparkedBytes\x12$\n" +
+	"\rchanged_index\x18\xd4\x02 \x01(\x04R\fchangedIndex\x12\x18\n" +
+	"\atime_ms\x18\xd5\x02 \x01(\x03R\x06timeMs\x12\"\n" +
+	"\flogged_bytes\x18\xd6\x02 \x01(\x04R\vloggedBytes\x128\n" +
+	"\n" +
+	"duty_marks\x18\xd7\x02 \x03(\v2\x18.bivane.disk.v1.DutyMarkR\tdutyMarks\x12&\n" +
+	"\x0ereplaced_index\x18\xd8\x02 \x01(\x04R\rreplacedIndexJ\x04\b\x06\x10\a\"\xe3\x01\n" +
 	"\vFenceCounts\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\x04R\x06others\x12\x14\n" +
@@ -1819,7 +2150,10 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0eaccepted_sizes\x18\t \x03(\rR\racceptedSizes\x12\x1d\n" +
 	"\n" +
 	"held_sizes\x18\n" +
-	" \x03(\rR\theldSizesB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	" \x03(\rR\theldSizes*'\n" +
+	"\x04Duty\x12\x10\n" +
+	"\fDUTY_ARCHIVE\x10\x00\x12\r\n" +
+	"\tDUTY_FEED\x10\x01B/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_disk_v1_disk_proto_rawDescOnce sync.Once
@@ -1833,62 +2167,72 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 	return file_bivane_disk_v1_disk_proto_rawDescData
 }
 
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_bivane_disk_v1_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
-	(*ReplicaState)(nil),    // 0: bivane.disk.v1.ReplicaState
-	(*ClosedTerm)(nil),      // 1: bivane.disk.v1.ClosedTerm
-	(*CleanStop)(nil),       // 2: bivane.disk.v1.CleanStop
-	(*DocumentCommand)(nil), // 3: bivane.disk.v1.DocumentCommand
-	(*YjsCheckpoint)(nil),   // 4: bivane.disk.v1.YjsCheckpoint
-	(*ParkingChange)(nil),   // 5: bivane.disk.v1.ParkingChange
-	(*ClientRetention)(nil), // 6: bivane.disk.v1.ClientRetention
-	(*Watermark)(nil),       // 7: bivane.disk.v1.Watermark
-	(*ClientCounts)(nil),    // 8: bivane.disk.v1.ClientCounts
-	(*LargeEdit)(nil),       // 9: bivane.disk.v1.LargeEdit
-	(*DocumentState)(nil),   // 10: bivane.disk.v1.DocumentState
-	(*FenceCounts)(nil),     // 11: bivane.disk.v1.FenceCounts
-	(*RefusedEdit)(nil),     // 12: bivane.disk.v1.RefusedEdit
-	(*EpochStart)(nil),      // 13: bivane.disk.v1.EpochStart
-	(*ClientWindow)(nil),    // 14: bivane.disk.v1.ClientWindow
-	(*InitialShards)(nil),   // 15: bivane.disk.v1.InitialShards
-	(*RetainedCopy)(nil),    // 16: bivane.disk.v1.RetainedCopy
-	(*PendingUpdates)(nil),  // 17: bivane.disk.v1.PendingUpdates
-	(*Record)(nil),          // 18: bivane.wire.v1.Record
-	(*Edit)(nil),            // 19: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 20: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 21: bivane.wire.v1.Restore
-	(*ClientHistory)(nil),   // 22: bivane.wire.v1.ClientHistory
-	(*ParkedUpdate)(nil),    // 23: bivane.wire.v1.ParkedUpdate
-	(*KeyedRecord)(nil),     // 24: bivane.wire.v1.KeyedRecord
+	(Duty)(0),               // 0: bivane.disk.v1.Duty
+	(*ReplicaState)(nil),    // 1: bivane.disk.v1.ReplicaState
+	(*ClosedTerm)(nil),      // 2: bivane.disk.v1.ClosedTerm
+	(*CleanStop)(nil),       // 3: bivane.disk.v1.CleanStop
+	(*DocumentCommand)(nil), // 4: bivane.disk.v1.DocumentCommand
+	(*DutyMark)(nil),        // 5: bivane.disk.v1.DutyMark
+	(*ArchiveProgress)(nil), // 6: bivane.disk.v1.ArchiveProgress
+	(*YjsCheckpoint)(nil),   // 7: bivane.disk.v1.YjsCheckpoint
+	(*ParkingChange)(nil),   // 8: bivane.disk.v1.ParkingChange
+	(*ClientRetention)(nil), // 9: bivane.disk.v1.ClientRetention
+	(*Watermark)(nil),       // 10: bivane.disk.v1.Watermark
+	(*ClientCounts)(nil),    // 11: bivane.disk.v1.ClientCounts
+	(*LargeEdit)(nil),       // 12: bivane.disk.v1.LargeEdit
+	(*DocumentState)(nil),   // 13: bivane.disk.v1.DocumentState
+	(*FenceCounts)(nil),     // 14: bivane.disk.v1.FenceCounts
+	(*RefusedEdit)(nil),     // 15: bivane.disk.v1.RefusedEdit
+	(*EpochStart)(nil),      // 16: bivane.disk.v1.EpochStart
+	(*ClientWindow)(nil),    // 17: bivane.disk.v1.ClientWindow
+	(*InitialShards)(nil),   // 18: bivane.disk.v1.InitialShards
+	(*RetainedCopy)(nil),    // 19: bivane.disk.v1.RetainedCopy
+	(*PendingUpdates)(nil),  // 20: bivane.disk.v1.PendingUpdates
+	(*Record)(nil),          // 21: bivane.wire.v1.Record
+	(*Edit)(nil),            // 22: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 23: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 24: bivane.wire.v1.Restore
+	(*ClientHistory)(nil),   // 25: bivane.wire.v1.ClientHistory
+	(*Ancestor)(nil),        // 26: bivane.wire.v1.Ancestor
+	(*ParkedUpdate)(nil),    // 27: bivane.wire.v1.ParkedUpdate
+	(*KeyedRecord)(nil),     // 28: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	18, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
-	1,  // 1: bivane.disk.v1.ReplicaState.closed_term:type_name -> bivane.disk.v1.ClosedTerm
-	19, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	20, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
-	11, // 4: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	21, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
-	9,  // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
-	6,  // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	22, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
-	4,  // 9: bivane.disk.v1.DocumentCommand.yjs_checkpoint:type_name -> bivane.disk.v1.YjsCheckpoint
-	5,  // 10: bivane.disk.v1.DocumentCommand.parking_change:type_name -> bivane.disk.v1.ParkingChange
-	23, // 11: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
-	7,  // 12: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
-	7,  // 13: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
-	7,  // 14: bivane.disk.v1.ClientRetention.expired_requests:type_name -> bivane.disk.v1.Watermark
-	11, // 15: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	21, // 16: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
-	9,  // 17: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
-	6,  // 18: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	8,  // 19: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
-	12, // 20: bivane.disk.v1.FenceCounts.refused_edits:type_name -> bivane.disk.v1.RefusedEdit
-	24, // 21: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	2,  // 1: bivane.disk.v1.ReplicaState.closed_term:type_name -> bivane.disk.v1.ClosedTerm
+	22, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	23, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	14, // 4: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	24, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	12, // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
+	9,  // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	25, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
+	7,  // 9: bivane.disk.v1.DocumentCommand.yjs_checkpoint:type_name -> bivane.disk.v1.YjsCheckpoint
+	8,  // 10: bivane.disk.v1.DocumentCommand.parking_change:type_name -> bivane.disk.v1.ParkingChange
+	5,  // 11: bivane.disk.v1.DocumentCommand.duty_marks:type_name -> bivane.disk.v1.DutyMark
+	0,  // 12: bivane.disk.v1.DutyMark.duty:type_name -> bivane.disk.v1.Duty
+	6,  // 13: bivane.disk.v1.DutyMark.archive:type_name -> bivane.disk.v1.ArchiveProgress
+	26, // 14: bivane.disk.v1.ArchiveProgress.ancestors:type_name -> bivane.wire.v1.Ancestor
+	27, // 15: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
+	10, // 16: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
+	10, // 17: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
+	10, // 18: bivane.disk.v1.ClientRetention.expired_requests:type_name -> bivane.disk.v1.Watermark
+	14, // 19: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	24, // 20: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	12, // 21: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
+	9,  // 22: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	11, // 23: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
+	5,  // 24: bivane.disk.v1.DocumentState.duty_marks:type_name -> bivane.disk.v1.DutyMark
+	15, // 25: bivane.disk.v1.FenceCounts.refused_edits:type_name -> bivane.disk.v1.RefusedEdit
+	28, // 26: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_bivane_disk_v1_disk_proto_init() }
@@ -1898,19 +2242,20 @@ func file_bivane_disk_v1_disk_proto_init() {
 	}
 	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_request_proto_init()
-	file_bivane_disk_v1_disk_proto_msgTypes[14].OneofWrappers = []any{}
+	file_bivane_disk_v1_disk_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   18,
+			NumEnums:      1,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_bivane_disk_v1_disk_proto_goTypes,
 		DependencyIndexes: file_bivane_disk_v1_disk_proto_depIdxs,
+		EnumInfos:         file_bivane_disk_v1_disk_proto_enumTypes,
 		MessageInfos:      file_bivane_disk_v1_disk_proto_msgTypes,
 	}.Build()
 	File_bivane_disk_v1_disk_proto = out.File

@@ -3043,12 +3043,14 @@ func (x *Ack) GetHistoryId() uint64 {
 
 // Edit is one ordered edit.
 type Edit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	ClientId      string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	ClientSeq     uint64                 `protobuf:"varint,3,opt,name=client_seq,json=clientSeq,proto3" json:"client_seq,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
-	Subject       string                 `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Seq       uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	ClientId  string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	ClientSeq uint64                 `protobuf:"varint,3,opt,name=client_seq,json=clientSeq,proto3" json:"client_seq,omitempty"`
+	Data      []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Subject   string                 `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Unix time at which the owner ordered the edit. It never falls within a document. Cluster version 4 leaves it 0.
+	TimeMs        int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3118,6 +3120,66 @@ func (x *Edit) GetSubject() string {
 	return ""
 }
 
+func (x *Edit) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+// Ancestor is an earlier history of a document, whose log equals the present one up to last_index.
+type Ancestor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId     uint64                 `protobuf:"fixed64,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestor) Reset() {
+	*x = Ancestor{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestor) ProtoMessage() {}
+
+func (x *Ancestor) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
+func (*Ancestor) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Ancestor) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Ancestor) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // Page is a gapless run of committed edits.
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3148,7 +3210,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3222,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3235,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -3279,7 +3341,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3353,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3366,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -3376,7 +3438,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3450,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3463,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -3499,7 +3561,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3573,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3586,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -3603,7 +3665,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3677,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3690,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -3935,14 +3997,20 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x1b\n" +
 	"\tstored_at\x18\x05 \x03(\tR\bstoredAt\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x06 \x01(\x04R\thistoryId\"\x82\x01\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryId\"\x9b\x01\n" +
 	"\x04Edit\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
 	"\n" +
 	"client_seq\x18\x03 \x01(\x04R\tclientSeq\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\asubject\x18\x05 \x01(\tR\asubject\"\xaa\x03\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\x12\x17\n" +
+	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\"H\n" +
+	"\bAncestor\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xaa\x03\n" +
 	"\x04Page\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4051,7 +4119,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),          // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),             // 1: bivane.wire.v1.ErrorCode
@@ -4088,14 +4156,15 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*Response)(nil),           // 32: bivane.wire.v1.Response
 	(*Ack)(nil),                // 33: bivane.wire.v1.Ack
 	(*Edit)(nil),               // 34: bivane.wire.v1.Edit
-	(*Page)(nil),               // 35: bivane.wire.v1.Page
-	(*Location)(nil),           // 36: bivane.wire.v1.Location
-	(*Error)(nil),              // 37: bivane.wire.v1.Error
-	(*Interest)(nil),           // 38: bivane.wire.v1.Interest
-	(*Delivery)(nil),           // 39: bivane.wire.v1.Delivery
-	(*Node)(nil),               // 40: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),        // 41: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),             // 42: bivane.wire.v1.Record
+	(*Ancestor)(nil),           // 35: bivane.wire.v1.Ancestor
+	(*Page)(nil),               // 36: bivane.wire.v1.Page
+	(*Location)(nil),           // 37: bivane.wire.v1.Location
+	(*Error)(nil),              // 38: bivane.wire.v1.Error
+	(*Interest)(nil),           // 39: bivane.wire.v1.Interest
+	(*Delivery)(nil),           // 40: bivane.wire.v1.Delivery
+	(*Node)(nil),               // 41: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),        // 42: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),             // 43: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
@@ -4116,32 +4185,32 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	8,  // 15: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
 	6,  // 16: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
 	15, // 17: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	38, // 18: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	39, // 18: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
 	11, // 19: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
 	28, // 20: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	35, // 21: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	36, // 21: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
 	12, // 22: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	37, // 23: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	38, // 23: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
 	16, // 24: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
 	15, // 25: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	40, // 26: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	41, // 27: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	41, // 28: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	41, // 29: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	42, // 30: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	41, // 26: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	42, // 27: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	42, // 28: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	42, // 29: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	43, // 30: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
 	25, // 31: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	41, // 32: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	42, // 32: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
 	29, // 33: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
 	14, // 34: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
 	34, // 35: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
 	7,  // 36: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
 	30, // 37: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	37, // 38: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	42, // 39: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	38, // 38: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	43, // 39: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
 	33, // 40: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	35, // 41: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	36, // 42: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	42, // 43: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	36, // 41: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	37, // 42: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	43, // 43: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
 	12, // 44: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
 	27, // 45: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
 	29, // 46: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
@@ -4149,12 +4218,12 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	7,  // 48: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
 	14, // 49: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
 	34, // 50: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	42, // 51: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	43, // 51: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
 	1,  // 52: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
 	2,  // 53: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
 	2,  // 54: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	35, // 55: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	37, // 56: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	36, // 55: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	38, // 56: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
 	57, // [57:57] is the sub-list for method output_type
 	57, // [57:57] is the sub-list for method input_type
 	57, // [57:57] is the sub-list for extension type_name
@@ -4188,15 +4257,15 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[7].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[25].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[26].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[32].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[35].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[33].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,7 @@ func Page(page *wire.Page) *protocol.Page {
 
 // CopyEdit converts edit into destination, which then shares its data.
 func CopyEdit(destination *protocol.Edit, edit *wire.Edit) {
-	*destination = protocol.Edit{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Data: edit.Data, Subject: edit.Subject}
+	*destination = protocol.Edit{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Data: edit.Data, Subject: edit.Subject, TimeMs: edit.TimeMs}
 }
 
 // Location converts found, which may be nil. During a move it lists the half of the joint

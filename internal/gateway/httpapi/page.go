@@ -10,7 +10,9 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
 )
@@ -94,6 +96,9 @@ func writeEdits(output *bufio.Writer, edits []*wire.Edit) {
 		buffer = strconv.AppendUint(append(buffer, `,"client_seq":`...), edit.ClientSeq, 10)
 		if edit.Subject != "" {
 			buffer = append(append(buffer, `,"subject":`...), quotedSubject...)
+		}
+		if edit.TimeMs != 0 {
+			buffer = append(time.UnixMilli(edit.TimeMs).UTC().AppendFormat(append(buffer, `,"time":"`...), protocol.TimeLayout), '"')
 		}
 		_, _ = output.Write(buffer)
 		writeDataField(output, edit.Data)

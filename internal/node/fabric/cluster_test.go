@@ -39,6 +39,8 @@ type cluster struct {
 	replicaCount, maxReplicas int
 	transferBytesPerSecond    int
 	startsUnfinalized         bool
+	// prepareFabric, unless it is nil, runs at each start of a node.
+	prepareFabric func(*fabric.Fabric, *host.Environment)
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -73,11 +75,15 @@ func startSites(c *cluster, siteCount int, areaRTT time.Duration) *cluster {
 			return c.rttStep * time.Duration(from.Index+to.Index)
 		},
 		NewProgram: func(_ *world.Node, env *host.Environment) world.Program {
-			return fabric.New(env, fabric.Config{
+			started := fabric.New(env, fabric.Config{
 				Overlay: overlay.Config{Seeds: []string{"site0-0", "site4-0"}}, MaxReplicas: c.maxReplicas,
 				Placement: placement.Config{Policy: baseline.Static{}}, ReplicaCount: c.replicaCount, TransferBytesPerSecond: c.transferBytesPerSecond,
 				StartsUnfinalized: c.startsUnfinalized,
 			})
+			if c.prepareFabric != nil {
+				c.prepareFabric(started, env)
+			}
+			return started
 		},
 	})
 	for range siteCount {

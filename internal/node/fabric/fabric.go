@@ -14,6 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/directory/bootstrap"
 	"github.com/bivane/fabric/internal/directory/naming"
+	"github.com/bivane/fabric/internal/document/duty"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -108,6 +109,7 @@ type Fabric struct {
 	upgrade     *upgrade.Barrier
 	maintenance *maintenance.Executor
 	operations  *operations.Manager
+	duties      *duty.Scheduler
 
 	// health is the state of each peer that the protocol packages last heard of.
 	health        map[*link.Peer]peerHealth
@@ -115,6 +117,8 @@ type Fabric struct {
 	moveCount     uint64
 	isDiskLow     bool
 	isHalted      bool
+
+	hasSeenFinalization bool
 }
 
 // wiring implements the Handler interfaces of the protocol packages without exporting their methods.
@@ -163,6 +167,7 @@ func New(env *host.Environment, config Config) *Fabric {
 		Directory: f.directory, ReplicaCount: config.ReplicaCount, ShardIndexes: config.InitialShards,
 		StartsUnfinalized: config.StartsUnfinalized,
 	}
+	f.duties = duty.NewScheduler(env, f.links, f.engine, func() bool { return f.isDiskLow })
 	f.initializer.Resume()
 	f.directory.FindForgottenReplicas(config.InitialShards)
 	f.directory.FollowRevivals(f.recovery.ResumeSurveys)
@@ -186,6 +191,15 @@ func (f *Fabric) Flush() {
 func (f *Fabric) updateLocalState() {
 	f.links.SetRecovering(f.engine.Statistics().RecoveringReplicas > 0)
 	f.overlay.SetFull(f.isFull())
+	if !f.hasSeenFinalization && f.env.ClusterVersion.IsFinalized() {
+		f.hasSeenFinalization = true
+		f.env.Clock.Schedule(host.NextTurnDelay, f.handleFinalization)
+	}
+}
+
+// handleFinalization starts what needs the newest cluster version.
+func (f *Fabric) handleFinalization() {
+	f.duties.ReviewPolicies()
 }
 
 func (f *Fabric) isFull() bool { return f.isDiskLow || f.hasMaxReplicas() }
@@ -288,6 +302,9 @@ func (f *Fabric) Operations() *operations.Manager { return f.operations }
 
 // Engine returns the node's replicas.
 func (f *Fabric) Engine() *replication.Engine { return f.engine }
+
+// Duties returns the scheduler of the work that follows each change of a document.
+func (f *Fabric) Duties() *duty.Scheduler { return f.duties }
 
 // Recovery returns the recovery of the node's replicas.
 func (f *Fabric) Recovery() *recovery.Recovery { return f.recovery }

@@ -100,6 +100,7 @@ func (w wiring) startDocumentOwnership(replica *replication.Replica, cause, prev
 			w.moveCount++
 		}
 	}
+	w.duties.HandleOwnershipStart(replica)
 	w.placer.HandleOwnershipStart(replica, previousSite, cause == CauseMove, cause == CauseFailover)
 }
 
@@ -112,12 +113,14 @@ func (w wiring) HandleOwnershipStop(replica *replication.Replica) {
 	}
 	w.sessions.ReleaseSites(replica.Key())
 	w.placer.HandleOwnershipStop(replica)
+	w.duties.HandleOwnershipStop(replica)
 }
 
 // HandleOwnerChange implements replication.Handler.
 func (w wiring) HandleOwnerChange(replica *replication.Replica) {
 	if !location.IsShardKey(replica.Key()) {
 		w.maintenance.HandleOwnerChange(replica)
+		w.duties.HandleOwnerChange(replica)
 		w.directory.HandleOwnerChange(replica)
 	} else if !replica.IsPublished() && !location.IsMoving(replica.Configuration()) {
 		w.router.PushRecord(replica.Key(), replica.Record())

@@ -60,7 +60,7 @@ func (s *segment) getData(position Position) []byte {
 
 // copyEdit returns edit with other data.
 func copyEdit(edit *wire.Edit, data []byte) *wire.Edit {
-	return &wire.Edit{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Subject: edit.Subject, Data: data}
+	return &wire.Edit{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Subject: edit.Subject, TimeMs: edit.TimeMs, Data: data}
 }
 
 // storeContent adds the content of page to the cache. It fails if the node has no memory for it.

@@ -386,6 +386,8 @@ export interface Edit {
   data: Uint8Array;
   /** The "sub" of the author's token, if it had one. */
   subject: string;
+  /** Unix time at which the owner ordered the edit. It never falls within a document. It is 0 for an edit of release 0.3.0 or earlier. */
+  timeMs: number;
 }
 
 /**
@@ -2449,7 +2451,7 @@ export const Snapshot: MessageFns<Snapshot> = {
 };
 
 function createBaseEdit(): Edit {
-  return { seq: 0, clientId: "", clientSeq: 0, data: new Uint8Array(0), subject: "" };
+  return { seq: 0, clientId: "", clientSeq: 0, data: new Uint8Array(0), subject: "", timeMs: 0 };
 }
 
 export const Edit: MessageFns<Edit> = {
@@ -2468,6 +2470,9 @@ export const Edit: MessageFns<Edit> = {
     }
     if (message.subject !== "") {
       writer.uint32(42).string(message.subject);
+    }
+    if (message.timeMs !== 0) {
+      writer.uint32(48).int64(message.timeMs);
     }
     return writer;
   },
@@ -2523,6 +2528,14 @@ export const Edit: MessageFns<Edit> = {
             }
 
             message.subject = reader.string();
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.timeMs = longToNumber(reader.int64());
             continue;
           }
         }

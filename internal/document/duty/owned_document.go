@@ -1,0 +1,228 @@
+package duty
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+)
+
+const (
+	retryDelay = 2 * time.Second
+	// markSaveDelay is how long a mark waits for an entry to carry it, before it gets an entry of its own.
+	markSaveDelay = 30 * time.Second
+	// maxUnarchivedBytes bounds what snapshots leave in the log of one document while the archive is down.
+	maxUnarchivedBytes = 512 << 20
+)
+
+type phase uint8
+
+const (
+	phaseSettled phase = iota
+	// phasePending lasts until the policy makes the duty due.
+	phasePending
+	phaseRunning
+	// phaseFailed lasts until retryAt.
+	phaseFailed
+)
+
+type dutyState struct {
+	phase phase
+	// mark is the newest one, which may not be committed.
+	mark *wire.DutyMark
+	// pendingSince is the time of the first change after mark. It may precede the boot.
+	pendingSince, retryAt time.Duration
+	// waiters need a task that starts after their arrival.
+	waiters []func(*wire.DutyMark)
+}
+
+// ownedDocument runs the duties of one ownership. It implements document.Observer.
+type ownedDocument struct {
+	scheduler *Scheduler
+	replica   *replication.Replica
+	split     *document.Split
+	duties    [document.DutyCount]dutyState
+	timer     *host.Timer
+	// saveAt is when the marks get an entry of their own, or 0.
+	saveAt time.Duration
+	// isClosing is set from PrepareClose until a task ends with no other running.
+	isClosing bool
+}
+
+func newOwnedDocument(s *Scheduler, replica *replication.Replica, split *document.Split) *ownedDocument {
+	d := &ownedDocument{scheduler: s, replica: replica, split: split}
+	d.timer = s.env.Clock.NewTimer(d.startDueTasks)
+	for duty := range d.duties {
+		state := &d.duties[duty]
+		state.mark = split.GetMark(wire.Duty(duty))
+		if sinceMs := state.mark.PendingSinceMs; sinceMs != 0 && !split.IsCovered(state.mark) {
+			// A document that keeps moving must not keep postponing its duties.
+			state.phase, state.pendingSince = phasePending, s.env.Clock.Now()-max(0, s.env.Clock.WallTime().Sub(time.UnixMilli(sinceMs)))
+			d.timer.RunWithin(0)
+		}
+	}
+	split.SetObserver(d)
+	return d
+}
+
+func (d *ownedDocument) isStopped() bool { return d.scheduler.owned[d.replica] != d }
+
+func (d *ownedDocument) stop() {
+	d.timer.Stop()
+	d.split.SetObserver(nil)
+	for duty := range d.duties {
+		state := &d.duties[duty]
+		if state.phase != phaseSettled && d.scheduler.isEnabled(wire.Duty(duty)) {
+			d.scheduler.backlog.addKey(d.replica.Key(), state.pendingSince)
+		}
+		notifyWaiters(state.waiters, nil)
+	}
+}
+
+func notifyWaiters(waiters []func(*wire.DutyMark), mark *wire.DutyMark) {
+	for _, done := range waiters {
+		done(mark)
+	}
+}
+
+// HandleChange implements document.Observer.
+func (d *ownedDocument) HandleChange() {
+	for duty, worker := range d.scheduler.workers {
+		state := &d.duties[duty]
+		if !d.scheduler.isEnabled(wire.Duty(duty)) {
+			continue
+		}
+		if state.phase == phaseSettled && !d.split.IsCovered(state.mark) {
+			state.phase, state.pendingSince = phasePending, d.scheduler.env.Clock.Now()
+		}
+		if state.phase == phasePending {
+			d.timer.RunWithin(d.getDelay(state, worker.GetPolicy()))
+		}
+	}
+}
+
+// getDelay returns the time until a pending duty is due.
+func (d *ownedDocument) getDelay(state *dutyState, policy Policy) time.Duration {
+	if d.isClosing || len(state.waiters) > 0 || policy.MaxBytes > 0 && d.split.CountBytesAfter(state.mark) >= policy.MaxBytes {
+		return 0
+	}
+	return max(0, state.pendingSince+policy.Interval-d.scheduler.env.Clock.Now())
+}
+
+func (d *ownedDocument) startDueTasks() {
+	now := d.scheduler.env.Clock.Now()
+	for duty, worker := range d.scheduler.workers {
+		state := &d.duties[duty]
+		if state.phase == phaseFailed && now >= state.retryAt {
+			state.phase = phasePending
+		}
+		switch {
+		case d.isStopped():
+			return
+		case !d.scheduler.isEnabled(wire.Duty(duty)):
+		case state.phase == phaseFailed:
+			d.timer.RunWithin(state.retryAt - now)
+		case state.phase == phasePending && d.getDelay(state, worker.GetPolicy()) == 0:
+			d.startTask(state, worker)
+		}
+	}
+	if d.saveAt > now {
+		d.timer.RunWithin(d.saveAt - now)
+	} else if d.saveAt != 0 && !d.isStopped() {
+		d.saveAt = 0
+		d.split.SaveMarks()
+	}
+	if !d.isStopped() {
+		d.HandleChange()
+	}
+}
+
+func (d *ownedDocument) startTask(state *dutyState, worker Worker) {
+	waiters, startedAt := state.waiters, d.scheduler.env.Clock.Now()
+	state.phase, state.waiters = phaseRunning, nil
+	finish := func(mark *wire.DutyMark) {
+		if !d.isStopped() {
+			d.finishTask(state, mark, startedAt)
+		}
+		notifyWaiters(waiters, mark)
+	}
+	if worker.GetPolicy().IsBlocked || !d.replica.IsInService() || d.split.IsRestoring() {
+		finish(nil)
+		return
+	}
+	worker.Run(Task{Replica: d.replica, Split: d.split, Previous: state.mark, IsClosing: d.isClosing}, finish)
+}
+
+func (d *ownedDocument) finishTask(state *dutyState, mark *wire.DutyMark, startedAt time.Duration) {
+	now := d.scheduler.env.Clock.Now()
+	if mark == nil {
+		state.phase, state.retryAt = phaseFailed, now+retryDelay
+		d.timer.RunWithin(retryDelay)
+	} else {
+		state.phase, state.mark = phaseSettled, mark
+		if !d.split.IsCovered(mark) {
+			state.phase, state.pendingSince = phasePending, startedAt
+		}
+		d.split.AddMark(mark)
+		d.saveAt = now + markSaveDelay
+		d.timer.RunWithin(markSaveDelay)
+	}
+	if d.isClosing && !d.hasDutyIn(phaseRunning) {
+		d.isClosing = false
+		d.split.SaveMarks()
+	}
+	if waiters := state.waiters; state.phase != phasePending {
+		state.waiters = nil
+		notifyWaiters(waiters, mark)
+	}
+	d.HandleChange()
+}
+
+func (d *ownedDocument) hasDutyIn(expected phase) bool {
+	for duty := range d.duties {
+		if d.duties[duty].phase == expected && d.scheduler.isEnabled(wire.Duty(duty)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *ownedDocument) runNow(duty wire.Duty, done func(*wire.DutyMark)) {
+	d.HandleChange()
+	switch state := &d.duties[duty]; state.phase {
+	case phaseSettled:
+		done(state.mark)
+	case phaseFailed:
+		done(nil)
+	default:
+		state.waiters = append(state.waiters, done)
+		d.HandleChange()
+	}
+}
+
+// PrepareClose implements document.Observer. A duty that has failed does not delay the close.
+func (d *ownedDocument) PrepareClose() bool {
+	for duty, worker := range d.scheduler.workers {
+		state := &d.duties[duty]
+		if state.phase == phasePending && d.scheduler.isEnabled(wire.Duty(duty)) && !worker.GetPolicy().IsBlocked && !state.hasFailed() {
+			d.isClosing = true
+			d.timer.RunWithin(0)
+		}
+	}
+	return !d.isClosing && !d.hasDutyIn(phaseRunning) && d.split.SaveMarks()
+}
+
+// hasFailed reports whether a task for the pending changes has failed.
+func (s *dutyState) hasFailed() bool { return s.retryAt > max(s.pendingSince, 0) }
+
+// KeepsUnarchived implements document.Observer.
+func (d *ownedDocument) KeepsUnarchived() bool {
+	s := d.scheduler
+	if !s.isEnabled(wire.Duty_DUTY_ARCHIVE) {
+		return false
+	}
+	isDiskNeeded := s.isDiskLow() && s.workers[wire.Duty_DUTY_ARCHIVE].GetPolicy().IsBlocked
+	return !isDiskNeeded && d.split.CountBytesAfter(d.duties[wire.Duty_DUTY_ARCHIVE].mark) < maxUnarchivedBytes
+}

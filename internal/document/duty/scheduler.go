@@ -1,0 +1,163 @@
+// Package duty schedules the work that follows each change of a document: its upload to the archive and its entry in the change feed.
+//
+// The owner does that work, beside the path of an ack, and then commits a mark (document/marks.go). Every replica
+// compares its log with the marks, so a closed document with work left gets an owner again, even if its last one is lost.
+// Work may be done twice, and is never skipped.
+package duty
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+)
+
+// Worker does one duty.
+type Worker interface {
+	// GetPolicy is called for each applied entry, so it only returns stored values.
+	GetPolicy() Policy
+	// Run does the work for task, and calls done once, in a later event. It passes a mark that Split.NewMark returned before the work read the
+	// document, or nil after a failure. Tasks of one document do not overlap, unless its ownership has ended in between.
+	Run(task Task, done func(*wire.DutyMark))
+}
+
+// Policy says when a duty is due. It is also due when its document closes.
+type Policy struct {
+	// Interval is the age of the oldest pending change at which the duty is due. 0 disables the duty.
+	Interval time.Duration
+	// MaxBytes, unless it is 0, is the size of the pending changes at which the duty is due.
+	MaxBytes uint64
+	// IsBlocked says that tasks would fail. None starts, and documents close with the duty pending.
+	IsBlocked bool
+}
+
+// Task is one run of a duty. The replica owns its document at the start, and is not being restored.
+type Task struct {
+	Replica *replication.Replica
+	Split   *document.Split
+	// Previous is the last mark, which may be of another history. The worker does not modify it.
+	Previous *wire.DutyMark
+	// IsClosing is set if the document closes afterwards.
+	IsClosing bool
+}
+
+// Scheduler runs the duties of one node's documents.
+type Scheduler struct {
+	env       *host.Environment
+	engine    *replication.Engine
+	isDiskLow func() bool
+	workers   [document.DutyCount]Worker
+	// enabledMask has a bit for each duty with an interval.
+	enabledMask uint32
+	owned       map[*replication.Replica]*ownedDocument
+	backlog     backlog
+}
+
+// NewScheduler returns a scheduler without workers.
+func NewScheduler(env *host.Environment, links *link.Manager, engine *replication.Engine, isDiskLow func() bool) *Scheduler {
+	s := &Scheduler{env: env, engine: engine, isDiskLow: isDiskLow, owned: map[*replication.Replica]*ownedDocument{}}
+	s.backlog.start(s, links)
+	return s
+}
+
+// SetWorker must precede the first ownership.
+func (s *Scheduler) SetWorker(duty wire.Duty, worker Worker) {
+	s.workers[duty] = worker
+	s.ReviewPolicies()
+}
+
+// ReviewPolicies must follow a change of a worker's Policy.Interval, and the finalization of the cluster version, before
+// which no duty is enabled.
+func (s *Scheduler) ReviewPolicies() {
+	previousMask := s.enabledMask
+	s.enabledMask = 0
+	for duty, worker := range s.workers {
+		if worker != nil && worker.GetPolicy().Interval > 0 && s.env.ClusterVersion.IsFinalized() {
+			s.enabledMask |= 1 << duty
+		}
+	}
+	if s.enabledMask&^previousMask == 0 {
+		return
+	}
+	s.backlog.requestScan()
+	for _, replica := range s.engine.ListLoaded() {
+		s.HandleOwnershipStart(replica)
+	}
+}
+
+func (s *Scheduler) isEnabled(duty wire.Duty) bool { return s.enabledMask&(1<<duty) != 0 }
+
+// HandleOwnershipStart does nothing for a replica that does not own a document.
+func (s *Scheduler) HandleOwnershipStart(replica *replication.Replica) {
+	if s.enabledMask == 0 || !replica.IsOwner() {
+		return
+	}
+	if split, isDocument := replica.StateMachine().(*document.Split); isDocument && s.owned[replica] == nil {
+		s.owned[replica] = newOwnedDocument(s, replica, split)
+	}
+	s.HandleOwnerChange(replica)
+}
+
+// HandleOwnerChange notices a new generation.
+func (s *Scheduler) HandleOwnerChange(replica *replication.Replica) {
+	if owned := s.owned[replica]; owned != nil {
+		owned.HandleChange()
+	}
+}
+
+// HandleOwnershipStop leaves the pending duties to the next owner.
+func (s *Scheduler) HandleOwnershipStop(replica *replication.Replica) {
+	if owned := s.owned[replica]; owned != nil {
+		delete(s.owned, replica)
+		owned.stop()
+	}
+}
+
+// FindMark returns the newest mark of duty, committed or not, or nil unless the duty is enabled and replica is an owner.
+func (s *Scheduler) FindMark(replica *replication.Replica, duty wire.Duty) *wire.DutyMark {
+	if owned := s.owned[replica]; owned != nil && s.isEnabled(duty) {
+		return owned.duties[duty].mark
+	}
+	return nil
+}
+
+// RunNow does duty for the changes that replica has applied. done receives the mark that covers them, or nil.
+func (s *Scheduler) RunNow(replica *replication.Replica, duty wire.Duty, done func(*wire.DutyMark)) {
+	if owned := s.owned[replica]; owned != nil && s.isEnabled(duty) {
+		owned.runNow(duty, done)
+	} else {
+		done(nil)
+	}
+}
+
+// Statistics describes the pending work of one duty, in the documents whose last owner is on this node.
+type Statistics struct {
+	DocumentCount int
+	// MaxAge is the age of the oldest pending change. For a closed document it starts no earlier than this boot.
+	MaxAge time.Duration
+}
+
+// GetStatistics takes time in proportion to the documents that are owned or pending.
+func (s *Scheduler) GetStatistics(duty wire.Duty) (statistics Statistics) {
+	if !s.isEnabled(duty) {
+		return statistics
+	}
+	addDocument := func(pendingSince time.Duration) {
+		statistics.DocumentCount++
+		statistics.MaxAge = max(statistics.MaxAge, s.env.Clock.Now()-pendingSince)
+	}
+	for _, owned := range s.owned {
+		if state := &owned.duties[duty]; state.phase != phaseSettled {
+			addDocument(state.pendingSince)
+		}
+	}
+	for _, item := range s.backlog.items {
+		if item.closedMask&(1<<duty) != 0 {
+			addDocument(item.pendingSince)
+		}
+	}
+	return statistics
+}
