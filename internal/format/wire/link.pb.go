@@ -201,7 +201,9 @@ func (x *Frame) GetWaitMs() uint32 {
 type BusyNotice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Time since that loop last made progress.
-	StallMs       uint32 `protobuf:"varint,1,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
+	StallMs uint32 `protobuf:"varint,1,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
+	// Gives every notice the same size, by which the receiver recognizes it without reading it.
+	Padding       []byte `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *BusyNotice) GetStallMs() uint32 {
 		return x.StallMs
 	}
 	return 0
+}
+
+func (x *BusyNotice) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 // RefusalDetail is the part of a refusal that the refused node acts on.
@@ -626,10 +635,11 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\rbusy_delay_ms\x18\x0e \x01(\rR\vbusyDelayMs\x12;\n" +
 	"\vbusy_notice\x18\x0f \x01(\v2\x1a.bivane.wire.v1.BusyNoticeR\n" +
 	"busyNotice\x12\x17\n" +
-	"\await_ms\x18\x10 \x01(\rR\x06waitMs\"'\n" +
+	"\await_ms\x18\x10 \x01(\rR\x06waitMs\"A\n" +
 	"\n" +
 	"BusyNotice\x12\x19\n" +
-	"\bstall_ms\x18\x01 \x01(\rR\astallMs\"\xeb\x01\n" +
+	"\bstall_ms\x18\x01 \x01(\rR\astallMs\x12\x18\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding\"\xeb\x01\n" +
 	"\rRefusalDetail\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12,\n" +

@@ -91,7 +91,8 @@ func TestFinalizationEndsTheConnectionsOfAnOldNode(t *testing.T) {
 	s.runFor(10 * time.Second)
 	require.Equal(t, len(s.Nodes())-1, s.countFinalizedNodes())
 	for _, peer := range testbed.GetFabric(s.getNode("B")).Links().Peers() {
-		require.True(t, peer.IsSelf() || !peer.IsConnected(), peer.Node().Name)
+		// The old node takes a new connection for established during the round trip that brings its refusal.
+		require.True(t, peer.IsSelf() || s.RunUntil(300*time.Millisecond, func() bool { return !peer.IsConnected() }), peer.Node().Name)
 	}
 	s.writeAt("A")
 }

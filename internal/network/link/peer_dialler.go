@@ -55,6 +55,10 @@ func (d *peerDialler) computeDialTimeout() time.Duration {
 	if _, isMeasured := d.peer.RTT(); !isMeasured && d.failedDialCount%4 == 1 {
 		return timeouts.MaxConnectionSilence
 	}
+	// A busy node may itself have delayed the last handshake. Repeating that at the same timeout would keep it busy (I10).
+	if d.failedDialCount > 0 && d.peer.manager.IsBusy() {
+		return timeouts.MaxConnectionSilence
+	}
 	return d.peer.prober.getSilenceTimeout()
 }
 

@@ -102,14 +102,14 @@ func TestFindSuccessorsReturnsLiveSitesInRingOrder(t *testing.T) {
 func TestCrawlSitesFindsEverySite(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 150, 1, withoutCache)
+	origin := cluster.Sites[50][0]
+	require.True(t, cluster.RunUntil(10*time.Second, func() bool { return len(origin.KnownSites()) < 100 }), "the origin evicts what its search has found")
 	cluster.Sites[100][0].Crash()
 	cluster.Sites[120][0].Pause()
 	var expected, actual, unreachable []string
 	for _, siteIndex := range cluster.ListRing() {
 		expected = append(expected, cluster.Map.Sites[siteIndex].Name)
 	}
-	origin := cluster.Sites[50][0]
-	require.Less(t, len(origin.KnownSites()), 100)
 	origin.Do(func() {
 		origin.CrawlSites(func(reached, others []*overlay.Site) {
 			actual, unreachable = overlaytest.ListNames(reached), overlaytest.ListNames(others)

@@ -46,7 +46,10 @@ func New[A Alarm](newAlarm func(onExpiry func()) A) *Loop {
 	l.AnswerUnread = func(*wire.Frame) {}
 	l.watchdog = NewWatchdog(WatchdogConfig{
 		Admission: l.admission, Now: l.Now, GetCPUTime: getCPUTime, AnswerUnread: func(notice *wire.Frame) { l.AnswerUnread(notice) },
-		AfterFunc: func(delay time.Duration, callback func()) { time.AfterFunc(delay, callback) },
+		AfterFunc: func(delay time.Duration, callback func()) func() {
+			timer := time.AfterFunc(delay, callback)
+			return func() { timer.Stop() }
+		},
 	}, newAlarm)
 	return l
 }

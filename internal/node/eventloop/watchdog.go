@@ -20,7 +20,7 @@ type WatchdogConfig struct {
 	// GetCPUTime returns the CPU time that the process has used.
 	GetCPUTime func() time.Duration
 	// AfterFunc runs callback ahead of the goroutines that wait for the CPU, as Go's own timers do.
-	AfterFunc func(delay time.Duration, callback func())
+	AfterFunc func(delay time.Duration, callback func()) (stop func())
 	// AnswerUnread sends notice on each peer connection whose input waits to be read.
 	AnswerUnread func(notice *wire.Frame)
 }
@@ -89,18 +89,29 @@ func (w *Watchdog) checkProcessWait(now time.Duration) bool {
 }
 
 // scheduleCheck sets several timers, of which the first to run counts. Go runs only one of the goroutines
-// that become ready together ahead of the others.
+// that become ready together ahead of the others. The first stops the rest, each of which would otherwise
+// wake the process while the machine is short of CPU (I10).
 func (w *Watchdog) scheduleCheck(now, delay time.Duration) {
 	w.dueAt = now + delay
 	var hasRun atomic.Bool
+	// stops is nil while the timers are being set. A check must not wait for that, because this goroutine may be preempted.
+	var stops atomic.Pointer[[timeouts.ProbeStepCount]func()]
 	check := func() {
-		if !hasRun.Swap(true) {
-			w.checkScheduler()
+		if hasRun.Swap(true) {
+			return
 		}
+		if all := stops.Load(); all != nil {
+			for _, stop := range all {
+				stop()
+			}
+		}
+		w.checkScheduler()
 	}
-	for offset := time.Duration(0); offset < timeouts.BusySuspicion-timeouts.BusyProbeDelay; offset += timeouts.BusyProbeStep {
-		w.config.AfterFunc(delay+offset, check)
+	var all [timeouts.ProbeStepCount]func()
+	for index := range all {
+		all[index] = w.config.AfterFunc(delay+time.Duration(index)*timeouts.BusyProbeStep, check)
 	}
+	stops.Store(&all)
 }
 
 func getCPUTime() time.Duration {

@@ -32,7 +32,9 @@ func TestOnlyAWaitForTheKernelExcusesAStall(t *testing.T) {
 		eventloop.NewWatchdog(eventloop.WatchdogConfig{
 			Admission: controller, Now: clock.Now,
 			GetCPUTime: func() time.Duration { return clock.Now() / 100 * time.Duration(testCase.cpuPercent) },
-			AfterFunc:  func(delay time.Duration, callback func()) { clock.AfterFunc(delay+testCase.lateness, callback) },
+			AfterFunc: func(delay time.Duration, callback func()) func() {
+				return clock.AfterFunc(delay+testCase.lateness, callback).Stop
+			},
 		}, func(onExpiry func()) immediateAlarm { return onExpiry }).HandleTurn(true, 0)
 		for clock.Now() < time.Second {
 			clock.SetNow(clock.Now() + time.Millisecond)

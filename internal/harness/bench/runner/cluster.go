@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/harness/emulation"
 	"github.com/bivane/fabric/internal/harness/launcher"
@@ -70,7 +71,15 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 			r.nodes = append(r.nodes, &node{Node: process})
 		}
 	}
-	return r.cluster.Start(ctx)
+	startedAt := time.Now()
+	err = r.cluster.Start(ctx)
+	var total launcher.Usage
+	for _, started := range r.nodes {
+		usage := started.GetUsage()
+		total.CPUTime, total.RSSBytes = total.CPUTime+usage.CPUTime, total.RSSBytes+usage.RSSBytes
+	}
+	r.printf("the start took %.0f s, %.0f s of the nodes' CPU time and %d MiB", time.Since(startedAt).Seconds(), total.CPUTime.Seconds(), total.RSSBytes>>20)
+	return err
 }
 
 // findLocalNode returns nil for a node of another host.

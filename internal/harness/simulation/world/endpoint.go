@@ -56,6 +56,8 @@ type endpoint struct {
 	unsent    []packet // frames that wait for the handshake
 	// reader performs the handshake and decodes the frames.
 	reader Goroutine
+	// unreadNoticeCount is the number of the reader's steps that are busy notices.
+	unreadNoticeCount int
 	writeQueue
 
 	// Packets in flight toward this end, in order. One arrival event is queued if there are any.
@@ -92,6 +94,9 @@ func (e *endpoint) handleArrival() {
 	switch {
 	case e.isClosed:
 	case e.boot.isAlive():
+		if arrived.kind == packetBusyNotice {
+			e.unreadNoticeCount++
+		}
 		e.reader.Run(arrived.getCost(), func() { e.receivePacket(arrived) })
 	default:
 		// The machine lost power and has started again, so it does not know the connection.
@@ -144,6 +149,7 @@ func (e *endpoint) receivePacket(arrived packet) {
 			e.deliverFrame(frame)
 		})
 	case packetBusyNotice:
+		e.unreadNoticeCount--
 		e.postEvent(func() { e.deliverFrame(decodeFrame(arrived.data)) })
 	}
 }

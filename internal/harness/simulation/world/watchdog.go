@@ -17,15 +17,19 @@ func (b *boot) getWatchdog() *eventloop.Watchdog {
 	goroutine := &Goroutine{processor: &b.processor}
 	b.watchdog = eventloop.NewWatchdog(eventloop.WatchdogConfig{
 		Admission: b.environment.Admission, Now: b.getUptime, GetCPUTime: func() time.Duration { return b.node.CPUTime },
-		AfterFunc: func(delay time.Duration, callback func()) {
+		AfterFunc: func(delay time.Duration, callback func()) func() {
+			isStopped := false
 			b.node.world.AfterFunc(delay, func() {
-				goroutine.Run(0, callback)
-				b.processor.runNext(goroutine)
+				if !isStopped {
+					goroutine.Run(0, callback)
+					b.processor.runNext(goroutine)
+				}
 			})
+			return func() { isStopped = true }
 		},
 		AnswerUnread: func(notice *wire.Frame) {
 			for _, id := range slices.Sorted(maps.Keys(b.endpoints)) {
-				if receiver := b.endpoints[id]; receiver != nil && receiver.isOpen && len(receiver.reader.steps) > 0 {
+				if receiver := b.endpoints[id]; receiver != nil && receiver.isOpen && len(receiver.reader.steps) > receiver.unreadNoticeCount {
 					b.Send(id, notice)
 					goroutine.Run(WriteCost, func() {})
 				}
