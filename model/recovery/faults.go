@@ -121,7 +121,7 @@ func (m *model) replaceDisk(s *state, subject int, replacement disk) {
 }
 
 // emitDiskFaults needs no stored copies. It builds a disk for every prefix of the node's log or of the
-// committed log in which the node is a member, and for every forwarding pointer that it could have had.
+// committed log in which the node is a member, for every entry of which it is the author, and for every forwarding pointer that it could have had.
 // Each has the lowest possible term and shard index. The random search restores real copies instead.
 func (m *model) emitDiskFaults(s *state, subject int) {
 	n := &s.nodes[subject]
@@ -151,7 +151,7 @@ func (m *model) emitDiskFaults(s *state, subject int) {
 			if wasMember && isCommitted && logged == last && s.entries[last].kind != kindDeleted {
 				emitRollback("FAULT: %n restarts from an old disk with a forwarding pointer to %e", disk{pointer: last})
 			}
-		} else if isCommitted || s.containsEntry(n.last, last) {
+		} else if isCommitted || s.containsEntry(n.last, last) || s.entries[last].author.containsNode(subject) {
 			wasMember = true
 			emitLogRollback := func(applied entryID) {
 				emitRollback("FAULT: %n restarts from an old disk whose log ends at %e", disk{

@@ -23,6 +23,8 @@ type rules struct {
 	startsNewTerm bool
 	// resumesInLaterBoot: an owner remembers across a restart that it has closed its group.
 	resumesInLaterBoot bool
+	// usesFingerprints: a replica that equals all other voters recovers without a write. The others each break one clause of that.
+	usesFingerprints, omitsTermInFingerprint, trustsEqualAnswers, resumesAfterEqualAnswers bool
 
 	// Each of these weakens or replaces one clause of the final rules.
 	registersAfterJoint, exemptsSingleReplacement                                             bool
@@ -111,6 +113,8 @@ type scope struct {
 	offersTokensEarly bool
 	// allowsClosing lets an owner close its group and resume its term.
 	allowsClosing bool
+	// restoresBranches lets an old disk end in an entry that its node proposed, and that no log has any more.
+	restoresBranches bool
 }
 
 const unlimited = 255

@@ -240,7 +240,7 @@ func (m *model) needsHomeShardRead(s *state, asker int) bool {
 	current := &s.nodes[asker].survey
 	newest := &s.entries[current.newest]
 	switch {
-	case m.isShard || m.readsHomeShardFirst:
+	case m.isShard || m.readsHomeShardFirst, m.trustsEqualAnswers && m.hasEqualFingerprints(s, asker):
 		return false
 	case m.alwaysReadsHomeShard, m.usesWitnesses && (s.isOldStore(asker) || !m.hasContinuousWitnesses(s, asker)):
 		return true
@@ -303,6 +303,10 @@ func (m *model) concludeSurvey(s *state, asker int) string {
 	if m.isShard && (lostCount > 1 || m.checksShardIndex && newest.index < n.shardIndex || m.isBelowInheritedShard(s, asker)) ||
 		m.usesWitnesses && !m.isAdmittedByWitnesses(s, asker) {
 		return ""
+	}
+	if m.hasEqualFingerprints(s, asker) {
+		m.recoverByFingerprint(s, asker)
+		return format + ", by its fingerprint"
 	}
 	m.completeRecovery(s, asker)
 	return format
