@@ -1,11 +1,13 @@
-// Package catalog lists the replicas that a node stores, without loading them. It keeps their metadata in the store,
-// follows each through its Lifecycle, and indexes the active ones by peer and by pending work.
+// Package catalog lists the replicas that a node stores, without loading them. It keeps their metadata in the store and
+// follows each through its Lifecycle. The metadata of the active ones is also resident in a compact form, so neither a lookup nor
+// a sweep reads the store.
 //
 // The catalog decides nothing: package replication says when a replica changes its stage.
 package catalog
 
 import (
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -28,31 +30,34 @@ type Catalog struct {
 	env *host.Environment
 	// pinned holds the states of the loaded replicas, which may be newer than the stored ones.
 	pinned  map[string]*wire.ReplicaState
-	cache   stateCache
-	members memberTable
-	index   index
+	entries entryTable
+	nodes   *nodeTable
+	cache   *stateCache
+	index   placementIndex
 	// dormantGroupIDs has the groups of the dormant replicas by key.
 	dormantGroupIDs map[string][]uint64
 	// inactive has the Quarantined and the Unregistered replicas by key.
-	inactive     map[Lifecycle]map[string][]*wire.ReplicaState
-	counts       Counts
-	encodeBuffer [1 << 10]byte
+	inactive   map[Lifecycle]map[string][]*wire.ReplicaState
+	counts     Counts
+	dataBuffer []byte
 }
 
 // Open reads the catalog from the store of env.
 func Open(env *host.Environment, links *link.Manager) *Catalog {
+	nodes := &nodeTable{indexes: map[string]uint64{}}
 	c := &Catalog{
-		env: env, pinned: map[string]*wire.ReplicaState{}, cache: newStateCache(env.Clock), members: memberTable{}, index: newIndex(links),
+		env: env, pinned: map[string]*wire.ReplicaState{}, nodes: nodes, cache: newStateCache(env.Clock),
+		index:           placementIndex{links: links, nodes: nodes, placements: map[string]*Placement{}, sharedCounts: link.WatchCounts{}},
 		dormantGroupIDs: map[string][]uint64{}, inactive: map[Lifecycle]map[string][]*wire.ReplicaState{},
 	}
 	c.loadInactive(Unregistered)
 	c.loadInactive(Quarantined)
 	c.loadDormant()
-	c.ScanStates("", func(key string, state *wire.ReplicaState) bool {
-		c.trackReplica(key, state)
-		if c.cache.Len() < bootStateCacheSize {
-			c.cacheState(key, state)
-		}
+	c.scanTable(Active, "", func(key string, value []byte) bool {
+		added := c.setEntry(key, value)
+		state := c.decodeEntry(added)
+		c.indexEntry(added, state)
+		c.countReplica(state, 1)
 		return true
 	})
 	return c
@@ -65,15 +70,28 @@ func (c *Catalog) GetCounts() Counts {
 	return counts
 }
 
+// GetResidentBytes returns the memory that the metadata of the active replicas takes.
+func (c *Catalog) GetResidentBytes() int { return c.entries.sizeBytes }
+
 // IsRecovering reports whether the replica with state has not recovered in this boot (I8).
 func (c *Catalog) IsRecovering(state *wire.ReplicaState) bool {
 	return state.RecoveredBootId != c.env.BootID
 }
 
-// ScanStates visits the stored states of the active replicas with keys from start on, until visit returns false. visit
-// must not write to the store.
+// ScanStates visits the stored states of the active replicas in the order of their keys, from start on, until visit
+// returns false. It reads that order from the store, to which visit must not write.
 func (c *Catalog) ScanStates(start string, visit func(key string, state *wire.ReplicaState) bool) {
-	c.scanTable(Active, start, func(key string, value []byte) bool { return visit(key, disk.Decode[wire.ReplicaState](value)) })
+	c.scanTable(Active, start, func(key string, _ []byte) bool { return visit(key, c.decodeEntry(c.entries.findEntry(key))) })
+}
+
+// ListShardKeys returns the keys of the home shards of which the node has an active replica.
+func (c *Catalog) ListShardKeys() (keys []string) {
+	for index := range location.ShardCount {
+		if key := location.ShardKey(index); len(c.entries.ranges[index]) > 0 && c.HasState(key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // scanTable passes the keys to visit without their table's prefix.
@@ -82,15 +100,23 @@ func (c *Catalog) scanTable(lifecycle Lifecycle, start string, visit func(key st
 	c.env.Disk.Scan(lifecycle.Table().Key(start), end, func(key, value []byte) bool { return visit(string(key[1:]), value) })
 }
 
-// FindState returns the current state of the active replica of key, or nil.
+// HasState reports whether key has an active replica.
+func (c *Catalog) HasState(key string) bool { return c.entries.findEntry(key) != nil }
+
+// FindState returns the current state of the active replica of key, or nil. Within a turn it returns the same one.
 func (c *Catalog) FindState(key string) *wire.ReplicaState {
-	if state := c.findInMemory(key); state != nil {
+	if state := c.pinned[key]; state != nil {
 		return state
 	}
-	state := c.readStoredState(key)
-	if state != nil {
-		c.cacheState(key, state)
+	if state := c.cache.states[key]; state != nil {
+		return state
 	}
+	found := c.entries.findEntry(key)
+	if found == nil {
+		return nil
+	}
+	state := c.decodeEntry(found)
+	c.cache.addState(key, state)
 	return state
 }
 
@@ -102,44 +128,43 @@ func (c *Catalog) FindRecord(key string) *wire.Record {
 	return c.ReadForwardingPointer(key)
 }
 
-func (c *Catalog) findInMemory(key string) *wire.ReplicaState {
-	if state := c.pinned[key]; state != nil {
-		return state
-	}
-	state, _ := c.cache.Get(key)
-	return state
+func (c *Catalog) decodeEntry(e *entry) *wire.ReplicaState {
+	return c.nodes.decodeCompact(e.data[e.keyLength:])
 }
 
-func (c *Catalog) readStoredState(key string) *wire.ReplicaState {
-	value, found := c.env.Disk.Get(Active.Table().Key(key))
-	if !found {
-		return nil
-	}
-	return disk.Decode[wire.ReplicaState](value)
+// setEntry takes the stored form of the state of key. The caller indexes the entry.
+func (c *Catalog) setEntry(key string, stored []byte) *entry {
+	c.dataBuffer = c.nodes.appendCompact(append(c.dataBuffer[:0], key...), stored)
+	return c.entries.setData(key, c.dataBuffer)
 }
 
-// cacheState takes a state that has just been decoded.
-func (c *Catalog) cacheState(key string, state *wire.ReplicaState) {
-	c.members.shareMembers(state.Record.Configuration, c.encodeBuffer[:])
-	c.cache.addState(key, state)
+func (c *Catalog) indexEntry(e *entry, state *wire.ReplicaState) {
+	e.flags = e.flags&flagPinned | computeFlags(state)
+	c.index.setPlacement(e, state.Record.Configuration)
 }
 
 // PinState keeps state in memory as the current one of key until UnpinState. Its loaded replica changes it in place.
 func (c *Catalog) PinState(key string, state *wire.ReplicaState) {
-	c.cache.Remove(key)
+	delete(c.cache.states, key)
 	c.pinned[key] = state
+	c.entries.findEntry(key).flags |= flagPinned
 }
 
 // UnpinState makes the stored state of key the current one again.
-func (c *Catalog) UnpinState(key string) { delete(c.pinned, key) }
+func (c *Catalog) UnpinState(key string) {
+	delete(c.pinned, key)
+	c.entries.findEntry(key).flags &^= flagPinned
+}
 
 // WriteState stores the state of the active replica of key.
 func (c *Catalog) WriteState(key string, state *wire.ReplicaState) {
-	if c.pinned[key] == nil {
+	stored := disk.Encode(state)
+	written := c.setEntry(key, stored)
+	c.indexEntry(written, state)
+	if !written.hasFlag(flagPinned) {
 		c.cache.addState(key, state)
 	}
-	c.index.setPending(key, HasPendingWork(state))
-	c.env.Disk.Set(Active.Table().Key(key), disk.Encode(state))
+	c.env.Disk.Set(Active.Table().Key(key), stored)
 	if c.OnWrite != nil {
 		c.OnWrite(key, state)
 	}
@@ -154,33 +179,24 @@ func (c *Catalog) MarkRecovered(key string, state *wire.ReplicaState) {
 	c.WriteState(key, state)
 }
 
-// ReplaceConfiguration updates the index for the replica of key, whose configuration changes from previous to next.
-// Nothing may change the members of next afterwards.
-func (c *Catalog) ReplaceConfiguration(key string, previous, next *wire.Configuration) {
-	c.members.shareMembers(next, c.encodeBuffer[:])
-	c.index.moveKey(key, previous, next)
-}
+// ShareNodes saves the memory of the members' nodes in a configuration that the caller has just decoded.
+func (c *Catalog) ShareNodes(configuration *wire.Configuration) { c.nodes.shareNodes(configuration) }
 
 // CreateState adds an active replica for a key that has none.
 func (c *Catalog) CreateState(key string, state *wire.ReplicaState) {
-	c.members.shareMembers(state.Record.Configuration, c.encodeBuffer[:])
 	c.WriteState(key, state)
-	c.trackReplica(key, state)
+	c.countReplica(state, 1)
+	// The next lookup decodes a state that shares its nodes.
+	delete(c.cache.states, key)
 }
 
 // DeleteState deletes the active replica of key, which has state and is not pinned. Its data stays.
 func (c *Catalog) DeleteState(key string, state *wire.ReplicaState) {
-	c.cache.Remove(key)
+	delete(c.cache.states, key)
 	c.env.Disk.Delete(Active.Table().Key(key))
 	c.countReplica(state, -1)
-	c.index.moveKey(key, state.Record.Configuration, nil)
-	c.index.setPending(key, false)
-}
-
-func (c *Catalog) trackReplica(key string, state *wire.ReplicaState) {
-	c.countReplica(state, 1)
-	c.index.moveKey(key, nil, state.Record.Configuration)
-	c.index.setPending(key, HasPendingWork(state))
+	c.index.setPlacement(c.entries.findEntry(key), nil)
+	c.entries.deleteEntry(key)
 }
 
 func (c *Catalog) countReplica(state *wire.ReplicaState, delta int) {

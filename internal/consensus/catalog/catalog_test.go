@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -86,7 +88,8 @@ func TestIndexesAndCountsEqualAScanAfterRandomChanges(t *testing.T) {
 			state = nil
 		case operation < 10:
 			next := newConfiguration(nodeNumbers...)
-			f.ReplaceConfiguration(key, state.Record.Configuration, next)
+			next.FormerOwners, next.CopyHolders = []*wire.Node{newNode(random.IntN(300))}, []*wire.Node{newNode(7), newNode(random.IntN(300))}
+			next.HomeSites, next.PlacementHistory = make([]string, random.IntN(2)), make([]byte, 1+random.IntN(200))
 			state.Record.Configuration = next
 			f.WriteState(key, state)
 		case operation < 15:
@@ -98,11 +101,14 @@ func TestIndexesAndCountsEqualAScanAfterRandomChanges(t *testing.T) {
 		if expected[key] = state.CloneVT(); state == nil {
 			delete(expected, key)
 		}
+		f.cache.states = nil
+		require.True(t, proto.Equal(state, f.FindState(key)), "%v", f.FindState(key))
 		filterKeys := func(isIncluded func(*wire.ReplicaState) bool) []string {
-			return slices.DeleteFunc(append([]string{}, slices.Sorted(maps.Keys(expected))...), func(key string) bool { return !isIncluded(expected[key]) })
+			return slices.DeleteFunc(append([]string{}, sortByPosition(slices.Collect(maps.Keys(expected)))...), func(key string) bool { return !isIncluded(expected[key]) })
 		}
 		require.Equal(t, Counts{Active: len(expected), Recovering: len(filterKeys(f.IsRecovering))}, f.GetCounts())
 		require.Equal(t, filterKeys(HasPendingWork), f.selectKeys(Selection{IncludesPending: true}))
+		require.Equal(t, filterKeys(MayBeDisplaced), f.selectKeys(Selection{IncludesDisplaced: true}))
 		number := random.IntN(nodeCount)
 		shared := filterKeys(func(state *wire.ReplicaState) bool {
 			return slices.ContainsFunc(state.Record.Configuration.Members, func(member *wire.Member) bool { return member.Node.Name == newNode(number).Name })
@@ -110,6 +116,11 @@ func TestIndexesAndCountsEqualAScanAfterRandomChanges(t *testing.T) {
 		require.Equal(t, shared, f.selectKeys(selectNode(number)))
 		require.Len(t, shared, f.CountShared(f.links.GetPeer(newNode(number))))
 	}
+	for key := range expected {
+		f.DeleteState(key, f.FindState(key))
+	}
+	require.Zero(t, f.GetResidentBytes())
+	require.Empty(t, f.index.placements)
 }
 
 func TestPinnedStateIsCurrentBeforeItIsWritten(t *testing.T) {
@@ -164,19 +175,35 @@ func (s *readCountingStore) Get(key []byte) ([]byte, bool) {
 	return s.Store.Get(key)
 }
 
-func TestMetadataOfTheBootScanIsCachedUntilItExpires(t *testing.T) {
+func TestLookupsReadNoStore(t *testing.T) {
 	f := newFixture()
 	f.CreateState("key", newState(0, 1, 2))
 	restarted := f.reopen()
 	store := &readCountingStore{Store: f.env.Disk.Store}
 	f.env.Disk.Store = store
 	require.EqualValues(t, 1, restarted.FindState("key").ReplicaId)
+	require.Same(t, restarted.FindState("key"), restarted.FindState("key"))
+	require.Nil(t, restarted.FindState("other"))
 	require.Zero(t, store.readCount)
+}
 
-	restarted.cache.purgeTimer.Reset(0)
-	f.env.Clock.RunTimers()
-	require.EqualValues(t, 1, restarted.FindState("key").ReplicaId)
-	require.Equal(t, 1, store.readCount)
+func TestKeysWithOnePositionStayApart(t *testing.T) {
+	// Both name the middle of the first shard's range.
+	f, keys := newFixture(), []string{"s0", "s00"}
+	require.Equal(t, location.Position(keys[0]), location.Position(keys[1]))
+	f.CreateState(keys[1], newState(0, 1, 2, 3))
+	f.CreateState(keys[0], newState(0, 1, 2))
+	require.Len(t, f.FindState(keys[1]).Record.Configuration.Members, 4)
+	source := &selectionSource{Selection: selectNode(0), catalog: f.Catalog}
+	for _, key := range keys {
+		taken, _ := source.TakeKeys(1)
+		require.Equal(t, []string{key}, taken)
+	}
+}
+
+func sortByPosition(keys []string) []string {
+	slices.SortFunc(keys, func(a, b string) int { return cmp.Compare(location.Position(a), location.Position(b)) })
+	return keys
 }
 
 // selectingHandler records the visits of a pass over selection.
@@ -195,8 +222,8 @@ func (h *selectingHandler) VisitReplica(key string, _ *wire.ReplicaState, done f
 	done()
 }
 
-func (f fixture) runPass(selection Selection) []string {
-	handler := &selectingHandler{selection: selection}
+func (f fixture) selectKeys(selection Selection) []string {
+	handler := &selectingHandler{selection: selection, keys: []string{}}
 	handler.sweep = f.NewSweep(1, handler)
 	for handler.sweep.startPass(); !handler.isEnded; {
 		handler.sweep.visitSlice()
@@ -204,17 +231,60 @@ func (f fixture) runPass(selection Selection) []string {
 	return handler.keys
 }
 
-func TestSweepVisitsItsSelectionOrAllReplicasIfThatIsLarge(t *testing.T) {
+func TestSweepVisitsItsSelectionInRingOrder(t *testing.T) {
 	f := newFixture()
 	var fewKeys []string
 	for index := range 3 * sweepSliceSize {
 		fewKeys = append(fewKeys, fmt.Sprintf("few-%03d", index))
 		f.CreateState(fewKeys[index], newState(0, 1, 2))
 	}
-	for index := range maxSelectedKeyCount + 1 {
+	for index := range 2 * maxScannedCount {
 		f.CreateState(fmt.Sprint("many-", index), newState(0, 1, 3))
 	}
-	require.Equal(t, fewKeys, f.runPass(selectNode(2)))
-	require.Len(t, f.runPass(selectNode(3)), f.GetCounts().Active)
-	require.Empty(t, f.runPass(selectNode(4)))
+	require.Equal(t, sortByPosition(fewKeys), f.selectKeys(selectNode(2)))
+	require.Len(t, f.selectKeys(selectNode(3)), 2*maxScannedCount)
+	require.Empty(t, f.selectKeys(selectNode(4)))
+}
+
+func newRealisticState(random *rand.Rand) *wire.ReplicaState {
+	state := newState(random.Perm(8)[:3]...)
+	state.StorageId, state.RecoveredBootId, state.Record.Configuration.GroupId = random.Uint64(), random.Uint64(), random.Uint64()
+	state.Term, state.Vote, state.Commit, state.CheckpointIndex, state.CheckpointTerm, state.TruncatedIndex, state.TruncatedTerm = 2, 1, 9, 9, 2, 9, 2
+	for _, member := range state.Record.Configuration.Members {
+		member.BootId, member.AllocationUnixMs = random.Uint64(), 1_800_000_000_000
+	}
+	return state
+}
+
+func BenchmarkCatalog(b *testing.B) {
+	const replicaCount = 200_000
+	f, random, keys := newFixture(), rand.New(rand.NewPCG(1, 2)), make([]string, replicaCount)
+	for index := range keys {
+		keys[index] = location.DocumentKey(fmt.Sprint("team/document-", index))
+		f.CreateState(keys[index], newRealisticState(random))
+	}
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			f = f.reopen()
+		}
+		b.ReportMetric(float64(f.GetResidentBytes())/replicaCount, "resident-B/replica")
+	})
+	b.Run("find", func(b *testing.B) {
+		for b.Loop() {
+			key := keys[random.IntN(replicaCount)]
+			f.FindState(key)
+			delete(f.cache.states, key)
+		}
+	})
+	b.Run("write", func(b *testing.B) {
+		state := f.FindState(keys[0])
+		for b.Loop() {
+			f.WriteState(keys[0], state)
+		}
+	})
+	b.Run("empty-selection", func(b *testing.B) {
+		for b.Loop() {
+			f.selectKeys(selectNode(9))
+		}
+	})
 }

@@ -1,132 +1,87 @@
 package catalog
 
 import (
-	"maps"
-	"slices"
+	"encoding/binary"
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// maxSelectedKeyCount keys take about a millisecond to sort. A sweep for more of them scans the store in its own order.
-const maxSelectedKeyCount = 4096
-
-// Placement is a set of nodes that hold groups together.
+// Placement is a set of nodes that hold groups together. Thousands of groups have the same one, so a question about
+// peers is asked once for each Placement.
 type Placement struct {
-	Nodes      []*wire.Node
+	Nodes []*wire.Node
+	// Peers has the peer of each of Nodes.
+	Peers      []*link.Peer
 	VoterCount int
-	keys       map[string]struct{}
+
+	id           string
+	replicaCount int
 }
 
-// Selection names the active replicas that a sweep is about.
-type Selection struct {
-	// IncludesPlacement selects the replicas of every group with the given members. It may be nil.
-	IncludesPlacement func(*Placement) bool
-	// IncludesPending selects the replicas for which HasPendingWork holds.
-	IncludesPending bool
-}
-
-// index finds active replicas without a scan. Thousands of groups have the same members, so it holds each key once, under
-// its Placement, and a question about peers is asked once for each of those.
-type index struct {
+// placementIndex holds the placements of the active replicas.
+type placementIndex struct {
 	links      *link.Manager
+	nodes      *nodeTable
 	placements map[string]*Placement
 	// sharedCounts keeps a link watched exactly while an active replica has a member on its peer.
 	sharedCounts link.WatchCounts
-	// pending holds the keys whose stored states have pending work.
-	pending  map[string]struct{}
-	idBuffer []byte
-}
-
-func newIndex(links *link.Manager) index {
-	return index{links: links, placements: map[string]*Placement{}, sharedCounts: link.WatchCounts{}, pending: map[string]struct{}{}}
+	idBuffer     []byte
 }
 
 // CountShared returns the number of active replicas whose group has a member on peer.
 func (c *Catalog) CountShared(peer *link.Peer) int { return c.index.sharedCounts[peer] }
 
-// selectKeys returns the keys of selection in order, or nil if there are more than maxSelectedKeyCount.
-func (c *Catalog) selectKeys(selection Selection) []string {
-	var sets []map[string]struct{}
-	for _, placement := range c.index.placements {
-		if selection.IncludesPlacement != nil && selection.IncludesPlacement(placement) {
-			sets = append(sets, placement.keys)
-		}
+// setPlacement moves e to the placement of configuration, or out of the index if that is nil.
+func (x *placementIndex) setPlacement(e *entry, configuration *wire.Configuration) {
+	previous := e.placement
+	if previous != nil && configuration != nil && previous.hasMembers(configuration) {
+		return
 	}
-	keys := []string{}
-	if selection.IncludesPending {
-		if len(c.pinned) > maxSelectedKeyCount {
-			return nil
-		}
-		sets = append(sets, c.index.pending)
-		for key, state := range c.pinned {
-			if HasPendingWork(state) {
-				keys = append(keys, key)
-			}
-		}
+	// Counting the next one first keeps the link to a member of both watched.
+	if e.placement = nil; configuration != nil {
+		e.placement = x.getPlacement(configuration)
+		x.countReplica(e.placement, 1)
 	}
-	for _, set := range sets {
-		if len(keys)+len(set) > maxSelectedKeyCount {
-			return nil
-		}
-		keys = slices.AppendSeq(keys, maps.Keys(set))
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
-}
-
-func (x *index) setPending(key string, isPending bool) {
-	if isPending {
-		x.pending[key] = struct{}{}
-	} else {
-		delete(x.pending, key)
-	}
-}
-
-// moveKey takes key from the placement of previous to that of next. Either may be nil.
-func (x *index) moveKey(key string, previous, next *wire.Configuration) {
-	// Counting next first keeps the link to a member of both watched.
-	x.countMembers(next, 1)
-	x.countMembers(previous, -1)
 	if previous != nil {
-		id := x.encodePlacement(previous)
-		keys := x.placements[string(id)].keys
-		if delete(keys, key); len(keys) == 0 {
-			delete(x.placements, string(id))
+		x.countReplica(previous, -1)
+	}
+}
+
+// hasMembers compares pointers, which suffices for a state that the catalog has decoded.
+func (p *Placement) hasMembers(configuration *wire.Configuration) bool {
+	for index, member := range configuration.Members {
+		if index >= len(p.Nodes) || member.Node != p.Nodes[index] {
+			return false
 		}
 	}
-	if next != nil {
-		x.getPlacement(next).keys[key] = struct{}{}
+	return len(configuration.Members) == len(p.Nodes) && location.CountVoters(configuration) == p.VoterCount
+}
+
+func (x *placementIndex) countReplica(placement *Placement, delta int) {
+	for _, peer := range placement.Peers {
+		x.sharedCounts.Add(peer, delta)
+	}
+	if placement.replicaCount += delta; placement.replicaCount == 0 {
+		delete(x.placements, placement.id)
 	}
 }
 
-func (x *index) countMembers(configuration *wire.Configuration, delta int) {
-	for _, member := range configuration.GetMembers() {
-		x.sharedCounts.Add(x.links.GetPeer(member.Node), delta)
+func (x *placementIndex) getPlacement(configuration *wire.Configuration) *Placement {
+	voterCount := location.CountVoters(configuration)
+	x.idBuffer = append(x.idBuffer[:0], byte(voterCount))
+	for _, member := range configuration.Members {
+		x.idBuffer = binary.AppendUvarint(x.idBuffer, x.nodes.getNodeIndex(member.Node))
 	}
-}
-
-func (x *index) getPlacement(configuration *wire.Configuration) *Placement {
-	id := x.encodePlacement(configuration)
-	placement := x.placements[string(id)]
+	placement := x.placements[string(x.idBuffer)]
 	if placement == nil {
-		placement = &Placement{VoterCount: location.CountVoters(configuration), keys: map[string]struct{}{}}
+		placement = &Placement{VoterCount: voterCount, id: string(x.idBuffer)}
 		for _, member := range configuration.Members {
-			placement.Nodes = append(placement.Nodes, member.Node)
+			index := x.nodes.getNodeIndex(member.Node)
+			placement.Nodes, placement.Peers = append(placement.Nodes, x.nodes.nodes[index]), append(placement.Peers, x.links.GetPeer(member.Node))
 		}
-		x.placements[string(id)] = placement
+		x.placements[placement.id] = placement
 	}
 	return placement
-}
-
-// encodePlacement returns an ID that is valid until the next call.
-func (x *index) encodePlacement(configuration *wire.Configuration) []byte {
-	id := append(x.idBuffer[:0], byte(location.CountVoters(configuration)))
-	for _, member := range configuration.Members {
-		id = append(append(id, member.Node.Name...), 0)
-		id = append(append(id, member.Node.Site...), 0)
-	}
-	x.idBuffer = id
-	return id
 }

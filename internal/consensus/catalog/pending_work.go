@@ -22,3 +22,18 @@ func HasPendingWork(state *wire.ReplicaState) bool {
 func IsPublished(state *wire.ReplicaState) bool {
 	return state.PublishedIndex == state.Record.Configuration.Index
 }
+
+// MayBeDisplaced reports whether the replica with state is the last owner of a group that a repair has moved from its home sites.
+func MayBeDisplaced(state *wire.ReplicaState) bool {
+	return state.Record.OwnerId == state.ReplicaId && len(state.Record.Configuration.HomeSites) > 0
+}
+
+func computeFlags(state *wire.ReplicaState) (flags entryFlags) {
+	if HasPendingWork(state) {
+		flags |= flagPending
+	}
+	if MayBeDisplaced(state) {
+		flags |= flagDisplaced
+	}
+	return flags
+}

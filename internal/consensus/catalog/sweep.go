@@ -3,7 +3,6 @@ package catalog
 import (
 	"time"
 
-	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -29,7 +28,7 @@ type SweepHandler interface {
 	EndPass()
 }
 
-// Sweep visits the active replicas in passes, without loading them and with bounded concurrency.
+// Sweep visits the active replicas in passes, in the order of their ring positions, without loading them and with bounded concurrency.
 // Background duties are derived from replica metadata in this way, so they survive restarts.
 type Sweep struct {
 	catalog     *Catalog
@@ -37,13 +36,12 @@ type Sweep struct {
 	concurrency int
 
 	startTimer, stepTimer *host.Timer
-	// selectedKeys holds the rest of a pass over a Selection. It is nil in a pass that scans the store from nextKey.
-	selectedKeys         []string
-	nextKey              string
-	activeCount          int
-	isRunning, isScanned bool
-	isRepeatDue          bool
-	earliestStartAt      time.Duration
+	// source is nil between passes. status is what it has last returned.
+	source          KeySource
+	status          SourceStatus
+	activeCount     int
+	isRepeatDue     bool
+	earliestStartAt time.Duration
 }
 
 // NewSweep returns an idle sweep that has about concurrency unfinished visits at most.
@@ -54,9 +52,22 @@ func (c *Catalog) NewSweep(concurrency int, handler SweepHandler) *Sweep {
 	return sweep
 }
 
-// Select lets the pass skip the replicas outside selection, as the catalog is now. The handler calls it in StartPass. The pass
-// still visits all replicas if selection has many of them.
-func (s *Sweep) Select(selection Selection) { s.selectedKeys = s.catalog.selectKeys(selection) }
+// Select lets the pass skip each replica that is outside selection when the pass reaches it. The handler calls it in StartPass.
+func (s *Sweep) Select(selection Selection) {
+	s.source = &selectionSource{Selection: selection, catalog: s.catalog}
+}
+
+// SetSource is Select for a pass whose keys and order are those of source.
+func (s *Sweep) SetSource(source KeySource) { s.source = source }
+
+// Resume continues a pass whose source has returned SourceWaiting.
+func (s *Sweep) Resume() {
+	if s.status == SourceWaiting {
+		s.status = SourceReady
+		s.activeCount++
+		s.endVisit()
+	}
+}
 
 // RequestPass starts a pass within delay, or when the running pass has ended if that is later.
 func (s *Sweep) RequestPass(delay time.Duration) { s.startTimer.RunWithin(delay) }
@@ -82,72 +93,44 @@ func (s *Sweep) startPass() {
 		s.RequestPass(delay)
 		return
 	}
-	s.isRepeatDue = s.isRunning
-	if s.isRunning {
+	s.isRepeatDue = s.source != nil
+	if s.isRepeatDue {
 		return
 	}
-	s.isRunning, s.isScanned, s.nextKey, s.selectedKeys = true, false, "", nil
+	s.status = SourceReady
+	s.Select(Selection{IncludesKey: func(string) bool { return true }})
 	s.handler.StartPass()
 	s.visitSlice()
 }
 
 func (s *Sweep) visitSlice() {
-	if s.isScanned {
-		s.isRunning = false
+	if s.status == SourceEnded {
+		s.source = nil
 		s.handler.EndPass()
 		if s.isRepeatDue {
 			s.RequestPass(0)
 		}
 		return
 	}
-	keys, states := s.readSlice()
-	s.activeCount += len(keys) + 1
-	for index, key := range keys {
-		s.handler.VisitReplica(key, states[index], s.endVisit)
+	var keys []string
+	keys, s.status = s.source.TakeKeys(sweepSliceSize)
+	s.activeCount++
+	for _, key := range keys {
+		if state := s.catalog.FindState(key); state != nil {
+			s.activeCount++
+			s.handler.VisitReplica(key, state, s.endVisit)
+		}
 	}
-	if s.endVisit(); s.activeCount == 0 {
+	if s.endVisit(); s.activeCount == 0 && s.status != SourceWaiting {
 		// No visit has left work behind, so the scheduler has seen the slice's whole cost, and it needs no pacing.
 		s.stepTimer.Stop()
 		s.catalog.env.Admission.Post(admission.Repair, s.visitSlice)
 	}
 }
 
-// readSlice returns the next replicas of the pass.
-func (s *Sweep) readSlice() (keys []string, states []*wire.ReplicaState) {
-	if s.selectedKeys != nil {
-		count := min(len(s.selectedKeys), sweepSliceSize)
-		for _, key := range s.selectedKeys[:count] {
-			if state := s.catalog.FindState(key); state != nil {
-				keys, states = append(keys, key), append(states, state)
-			}
-		}
-		s.selectedKeys = s.selectedKeys[count:]
-		s.isScanned = len(s.selectedKeys) == 0
-		return keys, states
-	}
-	s.catalog.scanTable(Active, s.nextKey, func(key string, value []byte) bool {
-		keys, states = append(keys, key), append(states, s.resolveState(key, value))
-		s.nextKey = key + "\x00"
-		return len(keys) < sweepSliceSize
-	})
-	s.isScanned = len(keys) < sweepSliceSize
-	return keys, states
-}
-
-// resolveState decodes value only if the metadata of key is not in memory.
-func (s *Sweep) resolveState(key string, value []byte) *wire.ReplicaState {
-	state := s.catalog.findInMemory(key)
-	if state == nil {
-		if state = disk.Decode[wire.ReplicaState](value); s.catalog.IsRecovering(state) {
-			s.catalog.cacheState(key, state)
-		}
-	}
-	return state
-}
-
 func (s *Sweep) endVisit() {
 	s.activeCount--
-	if s.activeCount == 0 || !s.isScanned && s.activeCount < s.concurrency {
+	if s.status == SourceEnded && s.activeCount == 0 || s.status == SourceReady && s.activeCount < s.concurrency {
 		s.stepTimer.RunWithin(s.getPause())
 	}
 }

@@ -183,15 +183,10 @@ func (r *Recovery) StartPass() {
 
 // surveyHomeShards starts with the groups that the sweep would reach last, because documents wait for them.
 func (r *Recovery) surveyHomeShards() {
-	var keys []string
-	r.engine.Catalog().ScanStates(location.ShardKey(0), func(key string, state *wire.ReplicaState) bool {
-		if r.engine.Catalog().IsRecovering(state) {
-			keys = append(keys, key)
+	for _, key := range r.engine.Catalog().ListShardKeys() {
+		if state := r.engine.Catalog().FindState(key); state != nil && r.engine.Catalog().IsRecovering(state) {
+			r.startSurvey(key, nil, r.retryUnlessSettled)
 		}
-		return true
-	})
-	for _, key := range keys {
-		r.startSurvey(key, nil, r.retryUnlessSettled)
 	}
 }
 

@@ -75,7 +75,7 @@ func (a *applier) applyEntries() {
 func (a *applier) applyConfiguration(entry *wire.Entry) {
 	r, e := a.replica, a.replica.engine
 	record, previous := disk.Decode[wire.Record](entry.Data), r.Configuration()
-	e.catalog.ReplaceConfiguration(r.key, previous, record.Configuration)
+	e.catalog.ShareNodes(record.Configuration)
 	a.setRecord(record)
 	a.recordFormerHolders(previous)
 	a.adoptConfiguration()

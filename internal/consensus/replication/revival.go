@@ -33,7 +33,6 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	next.NextReplicaId = request.NextReplicaId
 	next.TargetOwnerId = 0
 	next.Members = []*wire.Member{{ReplicaId: r.ID(), Node: e.env.Self, BootId: e.env.BootID}}
-	e.catalog.ReplaceConfiguration(key, previous, next)
 
 	state := r.state
 	state.Record = &wire.Record{Epoch: request.Term, OwnerId: r.ID(), Configuration: next}

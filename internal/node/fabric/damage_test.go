@@ -217,11 +217,12 @@ func TestDamageInTheCatalogStartsANewBootThatIsRepaired(t *testing.T) {
 	c.RunFor(time.Minute)
 	node := c.listRankedHolders(damagedKey)[0]
 	boot, bounds := node.Environment(), getDataRange(node, damagedKey)
-	c.RunFor(15 * time.Second) // The state leaves the engine's cache.
 	c.syncDisk(node)
 	otherKeyCount := len(listStoredKeys(node, disk.ReplicaData)) - len(listStoredKeys(node, bounds))
 	storedCount := getFabric(node).Engine().Statistics().StoredReplicas
 	node.Disk.InjectDamage(disk.NewPointRange(disk.TableReplicaState.Key(damagedKey)))
+	// The catalog is resident, so only the scrub reads the block.
+	node.Disk.Scrub()
 	require.Equal(t, []string{"a"}, c.readEdits(3, 0))
 	require.NotSame(t, boot, node.Environment())
 	c.requireRepair(damagedKey, node, 3)

@@ -205,8 +205,10 @@ func (f *Fabric) handleFinalization() {
 func (f *Fabric) isFull() bool { return f.isDiskLow || f.hasMaxReplicas() }
 
 // hasMaxReplicas includes the dormant replicas, because a node cannot refuse to start one whose group is chosen.
+// The catalog is resident, so a node with little memory has fewer than Config.MaxReplicas. The other half is for open documents.
 func (f *Fabric) hasMaxReplicas() bool {
-	return f.engine.Statistics().StoredReplicas+f.engine.Catalog().GetCounts().DormantKeys >= f.config.MaxReplicas
+	counts := f.engine.Catalog().GetCounts()
+	return counts.Active+counts.DormantKeys >= f.config.MaxReplicas || f.engine.Catalog().GetResidentBytes() >= f.env.Admission.GetCapacityBytes()/2
 }
 
 // Offload returns the rule by which the node leaves new work to other sites.

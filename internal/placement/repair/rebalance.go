@@ -65,7 +65,9 @@ func (r *Repairer) HandleRecord(key string) {
 }
 
 // StartPass implements catalog.SweepHandler.
-func (b *rebalancer) StartPass() {}
+func (b *rebalancer) StartPass() {
+	b.sweep.Select(catalog.Selection{IncludesKey: func(key string) bool { return b.findDestination(key) != nil }})
+}
 
 // EndPass implements catalog.SweepHandler.
 func (b *rebalancer) EndPass() { b.sweep.DelayNextPass() }

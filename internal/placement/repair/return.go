@@ -22,7 +22,10 @@ type returnSweep struct {
 }
 
 // StartPass implements catalog.SweepHandler.
-func (s *returnSweep) StartPass() { s.sites.startPass() }
+func (s *returnSweep) StartPass() {
+	s.sweep.Select(catalog.Selection{IncludesDisplaced: true})
+	s.sites.startPass()
+}
 
 // EndPass implements catalog.SweepHandler.
 func (s *returnSweep) EndPass() {

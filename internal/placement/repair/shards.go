@@ -34,12 +34,7 @@ func (k *shardKeeper) reviewShards() {
 	}
 	engine := k.repairer.Engine
 	k.timer.RunWithin(shardReviewInterval)
-	var shardKeys []string
-	engine.Catalog().ScanStates(location.ShardKey(0), func(key string, _ *wire.ReplicaState) bool {
-		shardKeys = append(shardKeys, key)
-		return true
-	})
-	for _, key := range shardKeys {
+	for _, key := range engine.Catalog().ListShardKeys() {
 		class := admission.Repair
 		if replica := engine.Find(key); replica != nil && replica.IsOwner() {
 			class = admission.Move
