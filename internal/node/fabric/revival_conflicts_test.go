@@ -152,6 +152,9 @@ func (c *cluster) recreateAfterMissedDeletion() (holders []*world.Node, liveImag
 	c.RunFor(time.Minute)
 	rollBackShard()
 	c.reviveHomeShard()
+	// Nothing orders the two groups, so a disk that returned before the completion could claim the ID first.
+	require.Empty(c.t, c.getListingGap())
+	require.Len(c.t, c.listHomeShard(), 1)
 	return holders, liveImage, mountTombstoneDisks
 }
 
