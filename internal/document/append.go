@@ -132,7 +132,8 @@ func (p *pipeline) acceptEdit(author *client, edit *wire.Edit, footprint *yjs.Fo
 	command := p.reserveEdit(data)
 	p.state.Seq++
 	p.state.EditBytes += uint64(len(data))
-	if p.state.Seq == p.firstSeq {
+	// An owner that has closed the split continues its epoch.
+	if p.state.Seq == p.firstSeq && p.state.LastEpoch != p.epoch.Epoch {
 		command.OwnerSite = p.split.env.Self.Site
 	}
 	edit.Seq, edit.ClientId, edit.TimeMs = p.state.Seq, author.id, p.advanceTime()

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -20,7 +21,7 @@ const (
 	clientPrefix      = "c"
 	epochPrefix       = "e"
 	parkedPrefix      = "p"
-	stateName         = "s"
+	stateName         = replication.SummaryName
 	yjsCheckpointName = "y"
 )
 
@@ -166,6 +167,7 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 }
 
 func (s *Split) recordEpochStart(epoch uint64, ownerSite string) {
+	s.state.LastEpoch = epoch
 	s.values.Set(makeEpochName(s.state.Seq+1), disk.Encode(&wire.EpochStart{Epoch: epoch, OwnerSite: ownerSite}))
 }
 

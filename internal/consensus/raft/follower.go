@@ -66,8 +66,24 @@ func (c *Core) handleHeartbeat(heartbeat *wire.RaftMessage) {
 	if c.log.last.Term == heartbeat.Term {
 		c.raiseCommit(min(heartbeat.Commit, c.log.last.Index))
 	}
-	// The answer says only that the replica has not voted in a later term, which needs no sync.
-	c.outbox.addMessage(Message{Type: raftpb.MsgHeartbeatResp, To: heartbeat.From, Term: c.state.Term, Index: heartbeat.Index})
+	c.outbox.addMessage(answerHeartbeat(heartbeat, c.log.last))
+}
+
+// answerHeartbeat promises only that the replica has not voted in a later term, which needs no sync.
+func answerHeartbeat(heartbeat *wire.RaftMessage, last Position) Message {
+	return Message{
+		Type: raftpb.MsgHeartbeatResp, To: heartbeat.From, Term: heartbeat.Term, Index: heartbeat.Index, LogTerm: last.Term, RejectHint: last.Index,
+	}
+}
+
+// AnswerWithoutCore returns the answer that a Core with state would give to message, if that step would change nothing.
+// Otherwise it returns false. That covers the heartbeats of the recorded owner to a follower whose whole log is applied.
+func AnswerWithoutCore(state *wire.ReplicaState, message *wire.RaftMessage) (answer Message, isAnswered bool) {
+	isFromOwner := message.Term == state.Term && state.Record.Epoch == state.Term && message.From == state.Record.OwnerId
+	if raftpb.MessageType(message.Type) != raftpb.MsgHeartbeat || !isFromOwner || state.HasTail {
+		return Message{}, false
+	}
+	return answerHeartbeat(message, Position{state.CheckpointTerm, state.CheckpointIndex}), true
 }
 
 // LearnCommit commits up to a position that another replica knows to be committed, and reports whether

@@ -32,9 +32,16 @@ func (l *Leader) SendHeartbeat(recipient *Progress) {
 	c.outbox.addMessage(Message{Type: raftpb.MsgHeartbeat, To: recipient.replicaID, Term: c.state.Term, Index: l.sentReadCount, Commit: commit})
 }
 
-func (l *Leader) handleHeartbeatResponse(sender *Progress, readCount uint64) {
+// handleHeartbeatResponse takes the answer of a member whose log ends at last. That is zero in release 0.3.0.
+func (l *Leader) handleHeartbeatResponse(sender *Progress, readCount uint64, last Position) {
 	isForRead := readCount > sender.confirmedReadCount
 	sender.confirmedReadCount = max(sender.confirmedReadCount, readCount)
+	if sender.wasCurrent && !sender.flow.MsgAppFlowPaused && last == (Position{l.core.state.Term, l.firstIndex}) {
+		// An empty append would get this acknowledgement. Its entry is committed, so no commit counts it.
+		sender.wasCurrent = false
+		l.handleAcknowledgement(sender, last.Index)
+		return
+	}
 	if isForRead && (sender.flow.MsgAppFlowPaused || sender.Phase() == PhasePipelining) {
 		// This answer needs no sync, so it overtakes those to the appends in flight and says nothing about them.
 		return

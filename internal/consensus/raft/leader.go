@@ -46,7 +46,8 @@ func (l *Leader) ReadCount() uint64 { return l.sentReadCount }
 //
 // It counts on no earlier acknowledgement, because a member may have restarted with an old disk since.
 // readCount is at least the last ReadCount of the term, or a late answer could confirm a new read (I3).
-func (c *Core) ResumeTerm(readCount uint64) {
+// storedMask has a bit for each member that had synced the whole log, by its index in the configuration.
+func (c *Core) ResumeTerm(readCount, storedMask uint64) {
 	last := c.log.last
 	c.assert(c.role == RoleFollower && last.Term == c.state.Term && c.log.applied == last, "only a suspended leader resumes")
 	leader := &Leader{
@@ -54,7 +55,8 @@ func (c *Core) ResumeTerm(readCount uint64) {
 	}
 	leader.progressList = leader.matchMembers(c.getConfiguration().Members, newProbingFlow(last.Index+1))
 	for index := range leader.progressList {
-		leader.progressList[index].confirmedReadCount = readCount
+		member := &leader.progressList[index]
+		member.confirmedReadCount, member.wasCurrent = readCount, storedMask&(1<<index) != 0
 	}
 	leader.FindProgress(c.state.ReplicaId).flow.MaybeUpdate(last.Index)
 	c.role, c.leader, c.leaderID = RoleLeader, leader, c.state.ReplicaId
@@ -87,7 +89,7 @@ func (l *Leader) handleResponse(message *wire.RaftMessage) {
 	sender.flow.RecentActive = true
 	switch {
 	case raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp:
-		l.handleHeartbeatResponse(sender, message.Index)
+		l.handleHeartbeatResponse(sender, message.Index, Position{message.LogTerm, message.RejectHint})
 	case message.Reject:
 		l.handleRejection(sender, message)
 	default:
@@ -100,6 +102,7 @@ func (l *Leader) handleResponse(message *wire.RaftMessage) {
 
 // handleRejection probes for the last entry that the sender's log shares with the leader's.
 func (l *Leader) handleRejection(sender *Progress, rejection *wire.RaftMessage) {
+	sender.wasCurrent = false
 	probeIndex := rejection.RejectHint
 	if rejection.LogTerm > 0 {
 		probeIndex = l.core.log.findPossibleMatch(Position{rejection.LogTerm, rejection.RejectHint}).Index

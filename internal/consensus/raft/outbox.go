@@ -53,6 +53,7 @@ func (o *Outbox) addResponse(response Response) { o.Responses = append(o.Respons
 type Message struct {
 	Type                             raftpb.MessageType
 	To, Term, LogTerm, Index, Commit uint64
+	RejectHint                       uint64
 	// Entries is valid as long as Outbox.Entries is. The entries themselves never change.
 	Entries []*wire.Entry
 }

@@ -35,6 +35,9 @@ type Progress struct {
 	isVoter   bool
 	// isThrottled is set from a ThrottledAppend until EndThrottle. It describes the link, so it outlasts a change of phase.
 	isThrottled bool
+	// wasCurrent is set if the member had synced the whole log before ResumeTerm, and has rejected no append since. If its
+	// log still ends at that entry, the entry is on its disk, although the answer to a heartbeat waits for no sync.
+	wasCurrent bool
 	// flow holds the phase. flow.Match never falls within a term, and Match < Next <= last + 1.
 	flow tracker.Progress
 	// inflights is the target of flow.Inflights.

@@ -35,6 +35,23 @@ type fixtureHost struct {
 	onApplied       func()
 	lastSyncID      uint64
 	sent            []*wire.RaftMessage
+	// These count the calls of the store's Get and Set.
+	readCount, writeCount int
+}
+
+type countingStore struct {
+	host.Store
+	counts *fixtureHost
+}
+
+func (s countingStore) Get(key []byte) ([]byte, bool) {
+	s.counts.readCount++
+	return s.Store.Get(key)
+}
+
+func (s countingStore) Set(key, value []byte) {
+	s.counts.writeCount++
+	s.Store.Set(key, value)
 }
 
 type fixtureLinkHandler struct{ link.Handler }
@@ -89,7 +106,7 @@ func newFixture(t *testing.T) fixture {
 	env := &host.Environment{
 		Admission: admission.New(admission.Config{Clock: clock, Now: clock.Now, Wake: func() {}}),
 		Self:      configuration.Members[0].Node, BootID: 1, Clock: clock, Random: rand.New(rand.NewPCG(1, 1)), Network: h,
-		Disk: host.NewDisk(memory.New(func(syncID uint64) { h.lastSyncID = syncID }), clock), Logger: slog.New(slog.DiscardHandler),
+		Disk: host.NewDisk(countingStore{memory.New(func(syncID uint64) { h.lastSyncID = syncID }), h}, clock), Logger: slog.New(slog.DiscardHandler),
 	}
 	engine := NewEngine(env, link.NewManager(env, fixtureLinkHandler{}), h, h)
 	key := location.DocumentKey("notes")

@@ -66,10 +66,12 @@ func (e *Engine) unloadIdleReplicas() {
 	}
 }
 
+func (r *Replica) isInUse() bool { return r.pinCount > 0 || r.election.phase != electionIdle }
+
 func (r *Replica) isIdle(isMemoryShort bool) bool {
 	idleDuration := r.engine.getTime() - r.lastUsedAt
 	switch {
-	case r.pinCount > 0 || idleDuration < minimumIdleTimeout || r.election.phase != electionIdle:
+	case idleDuration < minimumIdleTimeout || r.isInUse():
 		return false
 	case r.leadership != nil:
 		return !r.isMonitored && !catalog.HasOwnerDuties(r.state) && (!r.hasServed || isMemoryShort || idleDuration >= ownerIdleTimeout)
@@ -78,16 +80,16 @@ func (r *Replica) isIdle(isMemoryShort bool) bool {
 	}
 }
 
-// closeIdle unloads an idle replica. An owner first sends its commit index, so that every replica is
+// closeIdle unloads an idle replica. A leader first sends its commit index, so that every replica is
 // stored without a tail.
 func (r *Replica) closeIdle() {
+	hasNewMark := false
 	if r.leadership != nil {
-		r.recordClosedTerm()
-		r.sender.broadcastHeartbeat()
-		r.signaler.broadcastSignal(wire.SignalKind_SIGNAL_KIND_NOT_LEADING)
+		hasNewMark = r.recordClosedTerm()
+		r.signaler.announceClose()
 	}
 	r.unloadFromMemory()
-	if r.state.HasTail || r.state.ClosedTerm != nil {
+	if r.state.HasTail || hasNewMark {
 		r.applier.writeCheckpoint()
 	}
 	r.engine.handler.HandleUnload(r.key, r.state)

@@ -56,6 +56,35 @@ func (e *Engine) reportUnknownSender(key string, state *wire.ReplicaState, from 
 	}
 }
 
+// isRecipient reports whether message is for the replica with state, which may be nil.
+func isRecipient(state *wire.ReplicaState, message envelope) bool {
+	return state != nil && state.ReplicaId == message.GetTo() && state.Record.Configuration.GroupId == message.GetGroupId()
+}
+
+// handleWhileClosed handles a message that needs only the stored state of its recipient, and reports whether it did. The
+// followers of a document that is only read therefore stay closed.
+func (e *Engine) handleWhileClosed(from *link.Peer, key string, message *wire.RaftMessage) bool {
+	state := e.catalog.FindState(key)
+	if !isRecipient(state, message) {
+		return false
+	}
+	if e.catalog.IsRecovering(state) {
+		if !message.Urgent {
+			e.reportUnknownSender(key, state, from, message)
+			e.handler.HandleUnrecovered()
+		}
+		return !message.Urgent
+	}
+	answer, isAnswered := raft.AnswerWithoutCore(state, message)
+	if !isAnswered || location.IsRemoved(state.Record.Configuration, message.From) {
+		return false
+	}
+	outgoing := convertMessage(&answer)
+	outgoing.envelope.Key, outgoing.GroupId, outgoing.From = key, message.GroupId, state.ReplicaId
+	from.Send(&outgoing.envelope)
+	return true
+}
+
 // HandleRaftMessage processes a message from another replica.
 func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.RaftMessage) {
 	isResponse := raft.IsResponse(raftpb.MessageType(message.Type))
@@ -63,9 +92,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 	if isResponse && replica == nil {
 		return
 	}
-	if replica == nil && !message.Urgent && e.isRecipientRecovering(key, message) {
-		e.reportUnknownSender(key, e.catalog.FindState(key), from, message)
-		e.handler.HandleUnrecovered()
+	if replica == nil && e.handleWhileClosed(from, key, message) {
 		return
 	}
 	if replica == nil || replica.groupID != message.GroupId || replica.ID() != message.To || replica.endpoints.findByID(message.From) == nil {

@@ -48,6 +48,8 @@ type Replica struct {
 	votes    votePolicy
 	// deferred is the last urgent message that arrived during the recovery, or nil.
 	deferred *deferredMessage
+	// storedMark is the ClosedTerm from which the replica has resumed, until it stores a state without that.
+	storedMark *wire.ClosedTerm
 	// loadedIndex is the replica's index in Engine.loaded.
 	loadedIndex int
 	// exports holds the transfers that are reading the replica.
@@ -104,7 +106,7 @@ func (r *Replica) StateMachine() StateMachine {
 
 // Values returns the stored values of the state machine.
 func (r *Replica) Values() Values {
-	return Values{r.engine.env.Disk, storageID(r.state.StorageId), &r.exports}
+	return Values{r.engine.env.Disk, storageID(r.state.StorageId), &r.exports, r}
 }
 
 // IsRecovering reports whether the replica must not vote, acknowledge or answer yet (I8).
@@ -122,6 +124,9 @@ func (r *Replica) MarkPublished(record *wire.Record) {
 	}
 }
 
-func (r *Replica) saveState() { r.engine.catalog.WriteState(r.key, r.state) }
+func (r *Replica) saveState() {
+	r.storedMark = nil
+	r.engine.catalog.WriteState(r.key, r.state)
+}
 
 func (r *Replica) getLogStore() logStore { return newLogStore(r.engine.env.Disk, r.state) }

@@ -25,11 +25,6 @@ func (e *Engine) HasReachedMinimum(key string, state *wire.ReplicaState) bool {
 	return !last.IsBefore(minimum)
 }
 
-func (e *Engine) isRecipientRecovering(key string, message *wire.RaftMessage) bool {
-	state := e.catalog.FindState(key)
-	return state != nil && state.ReplicaId == message.To && state.Record.Configuration.GroupId == message.GroupId && e.catalog.IsRecovering(state)
-}
-
 // deferredMessage waits for the recovery of its recipient, which saves the sender a timeout.
 type deferredMessage struct {
 	sender  *link.Peer

@@ -44,3 +44,45 @@ func TestAnswerToAReadCausesNoSecondCopyOfAnAppend(t *testing.T) {
 	require.Empty(t, answerHeartbeat())
 	require.Len(t, answerHeartbeat(), 1, "the answer to a retransmission")
 }
+
+// reopenGroup closes the group and resumes its term for a read, and returns the read's heartbeat.
+func (f *fixture) reopenGroup(t *testing.T) *wire.RaftMessage {
+	f.closeIdle()
+	f.endTurn()
+	f.Replica = f.engine.Load(f.key)
+	f.AwaitOwner(func() {
+		f.ReplyWhenConfirmed(func(*wire.Response) {}, func() *wire.Response { return &wire.Response{} })
+	})
+	require.True(t, f.IsOwner())
+	return f.endTurn()[0]
+}
+
+func TestResumedOwnerProbesOnlyMembersThatMayLackItsLog(t *testing.T) {
+	for name, test := range map[string]struct {
+		from, missingCount uint64
+		isProbed           bool
+	}{
+		"current":                          {from: 2},
+		"old disk":                         {from: 2, missingCount: 1, isProbed: true},
+		"not known to have synced its log": {from: 3, isProbed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newOwnerFixture(t)
+			heartbeat := f.reopenGroup(t)
+			last := f.log.Last()
+			f.receiveMessage(raftpb.MsgHeartbeatResp, &wire.RaftMessage{
+				From: test.from, Term: f.Term(), Index: heartbeat.Index, LogTerm: last.Term, RejectHint: last.Index - test.missingCount,
+			})
+			require.Equal(t, test.isProbed, len(f.endTurn()) > 0)
+			require.Equal(t, test.isProbed, f.findProgress(test.from).MatchIndex() == 0)
+		})
+	}
+}
+
+func TestOpenAndCloseWithoutAnEditWriteNothing(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.reopenGroup(t)
+	f.host.writeCount = 0
+	f.reopenGroup(t)
+	require.Zero(t, f.host.writeCount)
+}

@@ -116,7 +116,9 @@ func (l *DetachedLog) History() (historyID, generation uint64) {
 }
 
 // Values is Replica.Values.
-func (l *DetachedLog) Values() Values { return Values{l.log.store, l.log.id, &l.exports} }
+func (l *DetachedLog) Values() Values {
+	return Values{store: l.log.store, id: l.log.id, exports: &l.exports}
+}
 
 // AppliedRange is Replica.AppliedRange.
 func (l *DetachedLog) AppliedRange() (first, last uint64) {

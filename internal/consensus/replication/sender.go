@@ -27,6 +27,13 @@ func newOutgoingMessage(messageType raftpb.MessageType, recipientID, term uint64
 	return message
 }
 
+func convertMessage(source *raft.Message) *outgoingMessage {
+	message := newOutgoingMessage(source.Type, source.To, source.Term)
+	message.LogTerm, message.Index, message.Commit, message.RejectHint = source.LogTerm, source.Index, source.Commit, source.RejectHint
+	message.Entries = append(message.firstEntry[:0], source.Entries...)
+	return message
+}
+
 func (s *sender) IsLarge(sizeBytes int) bool { return link.IsLarge(sizeBytes) }
 
 func (s *sender) IsSaturated(replicaID uint64, sizeBytes int) bool {
@@ -70,12 +77,7 @@ func (s *sender) sendOutbox(outbox *raft.Outbox) {
 	}
 }
 
-func (s *sender) sendMessage(source *raft.Message) {
-	message := newOutgoingMessage(source.Type, source.To, source.Term)
-	message.LogTerm, message.Index, message.Commit = source.LogTerm, source.Index, source.Commit
-	message.Entries = append(message.firstEntry[:0], source.Entries...)
-	s.transmitMessage(message)
-}
+func (s *sender) sendMessage(source *raft.Message) { s.transmitMessage(convertMessage(source)) }
 
 func (s *sender) sendResponse(source *raft.Response) {
 	message := newOutgoingMessage(source.Type, source.To, source.Term)

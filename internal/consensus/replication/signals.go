@@ -19,6 +19,9 @@ func (e *Engine) HandleSignal(from *link.Peer, key string, signal *wire.Signal) 
 		}
 	default:
 		replica := e.replicas[key]
+		if replica == nil && signal.Kind == wire.SignalKind_SIGNAL_KIND_CLOSED {
+			replica = e.loadIfUnapplied(key, signal)
+		}
 		if replica == nil || replica.ID() != signal.To || replica.Configuration().GroupId != signal.GroupId {
 			return
 		}
@@ -129,11 +132,9 @@ func (s *signaler) handleNotice(sender *endpoint, signal *wire.Signal) {
 	case wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE:
 		r.votes.handleLeaderAlive()
 	case wire.SignalKind_SIGNAL_KIND_NOT_LEADING:
-		if isFromLeader && signal.Term == r.state.Term {
-			r.votes.handleLeaderLoss()
-		} else if signal.Term == r.state.Term {
-			r.election.stopAwaiting(signal.From)
-		}
+		s.handleDenial(signal)
+	case wire.SignalKind_SIGNAL_KIND_CLOSED:
+		s.handleClose(signal)
 	case wire.SignalKind_SIGNAL_KIND_ABSENT, wire.SignalKind_SIGNAL_KIND_QUARANTINED:
 		s.handleAbsence(sender, signal.Kind)
 		if signal.From == r.Record().OwnerId {
@@ -142,6 +143,17 @@ func (s *signaler) handleNotice(sender *endpoint, signal *wire.Signal) {
 		if isFromLeader {
 			r.votes.handleLeaderLoss()
 		}
+		r.election.stopAwaiting(signal.From)
+	}
+}
+
+// handleDenial takes the news that the sender of signal does not lead its term.
+func (s *signaler) handleDenial(signal *wire.Signal) {
+	switch r := s.replica; {
+	case signal.Term != r.Term():
+	case signal.From == r.core.LeaderID():
+		r.votes.handleLeaderLoss()
+	default:
 		r.election.stopAwaiting(signal.From)
 	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -34,22 +35,50 @@ func (id storageID) appendEntryKey(buffer []byte, index uint64) []byte {
 
 func (id storageID) getBounds() (start, end []byte) { return id.makeKey(0), id.makeKey(0xff) }
 
+// SummaryName names the value that a load of the state machine needs, and that only StateMachine.Checkpoint may write. The
+// replica's state, which is in memory, holds a copy of up to maxSummaryBytes, so that an open reads nothing from the store.
+const (
+	SummaryName     = "s"
+	maxSummaryBytes = 128
+)
+
 // Values is the key-value space of one replica's state machine. It moves with the replica.
 type Values struct {
 	store host.Store
 	id    storageID
 	// exports points to the replica's running exports, which must learn of every write.
 	exports *[]*Export
+	// replica is nil unless the values are those of a loaded replica.
+	replica *Replica
 }
 
 func (v Values) makeKey(name string) []byte { return append(v.id.makeKey(valueSection), name...) }
 
 // Get returns the value of name.
-func (v Values) Get(name string) ([]byte, bool) { return v.store.Get(v.makeKey(name)) }
+func (v Values) Get(name string) ([]byte, bool) {
+	if name == SummaryName && v.replica != nil && len(v.replica.state.Summary) > 0 {
+		return slices.Clone(v.replica.state.Summary), true
+	}
+	value, found := v.store.Get(v.makeKey(name))
+	v.updateSummary(name, value)
+	return value, found
+}
+
+func (v Values) updateSummary(name string, value []byte) {
+	if name != SummaryName || v.replica == nil {
+		return
+	}
+	// Release 0.3.0 would keep the copy as an unknown field, and not update it.
+	state := v.replica.state
+	if state.Summary = nil; len(value) <= maxSummaryBytes && v.replica.engine.env.ClusterVersion.IsFinalized() {
+		state.Summary = slices.Clone(value)
+	}
+}
 
 // Set writes the value of name.
 func (v Values) Set(name string, value []byte) {
 	v.store.Set(v.makeKey(name), value)
+	v.updateSummary(name, value)
 	v.notifyExports(name)
 }
 

@@ -103,8 +103,10 @@ type ReplicaState struct {
 	// Bit n is set if Duty n had no work at the checkpoint, in settled_generation. A replica of an earlier release has none.
 	SettledDuties     uint32 `protobuf:"varint,340,opt,name=settled_duties,json=settledDuties,proto3" json:"settled_duties,omitempty"`
 	SettledGeneration uint64 `protobuf:"varint,341,opt,name=settled_generation,json=settledGeneration,proto3" json:"settled_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A copy of the state machine's value replication.SummaryName, or empty. It needs cluster version 5.
+	Summary       []byte `protobuf:"bytes,220,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -277,6 +279,13 @@ func (x *ReplicaState) GetSettledGeneration() uint64 {
 	return 0
 }
 
+func (x *ReplicaState) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
 // ClosedTerm lets an owner continue its term after it has closed its group.
 type ClosedTerm struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -408,7 +417,7 @@ type DocumentCommand struct {
 	PreviousSeq uint64    `protobuf:"varint,1,opt,name=previous_seq,json=previousSeq,proto3" json:"previous_seq,omitempty"`
 	Edits       []*Edit   `protobuf:"bytes,2,rep,name=edits,proto3" json:"edits,omitempty"`
 	Snapshot    *Snapshot `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// Set on the first entry with edits of each epoch.
+	// Set on the first entry with edits of each epoch. It may be repeated after the owner has closed the split.
 	OwnerSite string `protobuf:"bytes,4,opt,name=owner_site,json=ownerSite,proto3" json:"owner_site,omitempty"`
 	// Bytes of all edits up to previous_seq.
 	PreviousBytes uint64 `protobuf:"varint,5,opt,name=previous_bytes,json=previousBytes,proto3" json:"previous_bytes,omitempty"`
@@ -1226,6 +1235,8 @@ type DocumentState struct {
 	DutyMarks []*DutyMark `protobuf:"bytes,343,rep,name=duty_marks,json=dutyMarks,proto3" json:"duty_marks,omitempty"`
 	// If not 0, the entries up to this index are in the log only until the archive has them.
 	ReplacedIndex uint64 `protobuf:"varint,344,opt,name=replaced_index,json=replacedIndex,proto3" json:"replaced_index,omitempty"`
+	// The epoch of the newest stored EpochStart, or 0 if that is unknown.
+	LastEpoch     uint64 `protobuf:"varint,220,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1403,6 +1414,13 @@ func (x *DocumentState) GetDutyMarks() []*DutyMark {
 func (x *DocumentState) GetReplacedIndex() uint64 {
 	if x != nil {
 		return x.ReplacedIndex
+	}
+	return 0
+}
+
+func (x *DocumentState) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
 	}
 	return 0
 }
@@ -1965,7 +1983,7 @@ var File_bivane_disk_v1_disk_proto protoreflect.FileDescriptor
 
 const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\xf7\x05\n" +
+	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\x92\x06\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -1991,7 +2009,8 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"firstIndex\x12'\n" +
 	"\x0fcontrol_indexes\x18\x16 \x03(\x04R\x0econtrolIndexes\x12&\n" +
 	"\x0esettled_duties\x18\xd4\x02 \x01(\rR\rsettledDuties\x12.\n" +
-	"\x12settled_generation\x18\xd5\x02 \x01(\x04R\x11settledGeneration\"Z\n" +
+	"\x12settled_generation\x18\xd5\x02 \x01(\x04R\x11settledGeneration\x12\x19\n" +
+	"\asummary\x18\xdc\x01 \x01(\fR\asummary\"Z\n" +
 	"\n" +
 	"ClosedTerm\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x12\n" +
@@ -2070,7 +2089,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12!\n" +
 	"\fpart_indexes\x18\x02 \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa7\a\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xc7\a\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -2095,7 +2114,9 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\flogged_bytes\x18\xd6\x02 \x01(\x04R\vloggedBytes\x128\n" +
 	"\n" +
 	"duty_marks\x18\xd7\x02 \x03(\v2\x18.bivane.disk.v1.DutyMarkR\tdutyMarks\x12&\n" +
-	"\x0ereplaced_index\x18\xd8\x02 \x01(\x04R\rreplacedIndexJ\x04\b\x06\x10\a\"\xe3\x01\n" +
+	"\x0ereplaced_index\x18\xd8\x02 \x01(\x04R\rreplacedIndex\x12\x1e\n" +
+	"\n" +
+	"last_epoch\x18\xdc\x01 \x01(\x04R\tlastEpochJ\x04\b\x06\x10\a\"\xe3\x01\n" +
 	"\vFenceCounts\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\x04R\x06others\x12\x14\n" +

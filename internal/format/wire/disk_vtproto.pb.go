@@ -56,6 +56,11 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 		copy(tmpContainer, rhs)
 		r.ControlIndexes = tmpContainer
 	}
+	if rhs := m.Summary; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Summary = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -414,6 +419,7 @@ func (m *DocumentState) CloneVT() *DocumentState {
 	r.TimeMs = m.TimeMs
 	r.LoggedBytes = m.LoggedBytes
 	r.ReplacedIndex = m.ReplacedIndex
+	r.LastEpoch = m.LastEpoch
 	if rhs := m.Restore; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *Restore }); ok {
 			r.Restore = vtpb.CloneVT()
@@ -683,6 +689,15 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.Summary) > 0 {
+		i -= len(m.Summary)
+		copy(dAtA[i:], m.Summary)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Summary)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.ControlIndexes) > 0 {
 		var pksize2 int
@@ -1803,6 +1818,13 @@ func (m *DocumentState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.LastEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEpoch))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ParkedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParkedBytes))
 		i--
@@ -2604,6 +2626,10 @@ func (m *ReplicaState) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	l = len(m.Summary)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.SettledDuties != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledDuties))
 	}
@@ -3045,6 +3071,9 @@ func (m *DocumentState) SizeVT() (n int) {
 	}
 	if m.ParkedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParkedBytes))
+	}
+	if m.LastEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastEpoch))
 	}
 	if m.ChangedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangedIndex))
@@ -3733,6 +3762,40 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ControlIndexes", wireType)
 			}
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Summary", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Summary = append(m.Summary[:0], dAtA[iNdEx:postIndex]...)
+			if m.Summary == nil {
+				m.Summary = []byte{}
+			}
+			iNdEx = postIndex
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettledDuties", wireType)
@@ -6379,6 +6442,25 @@ func (m *DocumentState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ParkedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEpoch", wireType)
+			}
+			m.LastEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,19 +40,22 @@ const (
 	SignalKind_SIGNAL_KIND_DRAINING SignalKind = 6
 	// Replica "from" has damaged data and never takes part again, although its node has not restarted.
 	SignalKind_SIGNAL_KIND_QUARANTINED SignalKind = 16
+	// The sender has stopped leading term because the group is idle. It needs cluster version 5.
+	SignalKind_SIGNAL_KIND_CLOSED SignalKind = 220
 )
 
 // Enum value maps for SignalKind.
 var (
 	SignalKind_name = map[int32]string{
-		0:  "SIGNAL_KIND_UNSPECIFIED",
-		1:  "SIGNAL_KIND_CHECK_LEADER",
-		2:  "SIGNAL_KIND_LEADER_ALIVE",
-		3:  "SIGNAL_KIND_NOT_LEADING",
-		4:  "SIGNAL_KIND_WAKE",
-		5:  "SIGNAL_KIND_ABSENT",
-		6:  "SIGNAL_KIND_DRAINING",
-		16: "SIGNAL_KIND_QUARANTINED",
+		0:   "SIGNAL_KIND_UNSPECIFIED",
+		1:   "SIGNAL_KIND_CHECK_LEADER",
+		2:   "SIGNAL_KIND_LEADER_ALIVE",
+		3:   "SIGNAL_KIND_NOT_LEADING",
+		4:   "SIGNAL_KIND_WAKE",
+		5:   "SIGNAL_KIND_ABSENT",
+		6:   "SIGNAL_KIND_DRAINING",
+		16:  "SIGNAL_KIND_QUARANTINED",
+		220: "SIGNAL_KIND_CLOSED",
 	}
 	SignalKind_value = map[string]int32{
 		"SIGNAL_KIND_UNSPECIFIED":  0,
@@ -63,6 +66,7 @@ var (
 		"SIGNAL_KIND_ABSENT":       5,
 		"SIGNAL_KIND_DRAINING":     6,
 		"SIGNAL_KIND_QUARANTINED":  16,
+		"SIGNAL_KIND_CLOSED":       220,
 	}
 )
 
@@ -229,7 +233,8 @@ type RaftMessage struct {
 	CommitTerm uint64   `protobuf:"varint,9,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	Entries    []*Entry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
 	Reject     bool     `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint uint64   `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	// With log_term, the last position at which a rejecting log may match. On the answer to a heartbeat, the end of the log.
+	RejectHint uint64 `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	// An election or a request cannot finish without the receiver, so its recovery goes first (I8).
 	Urgent bool `protobuf:"varint,14,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// On a pre-vote: the sender reaches too few voters to win, so no replica that can win waits for it.
@@ -374,7 +379,7 @@ type Signal struct {
 	From    uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	To      uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
 	Term    uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	// The position of the sender's applied configuration.
+	// The position of the sender's applied configuration, or in SIGNAL_KIND_CLOSED that of its last applied entry.
 	Commit        uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
 	CommitTerm    uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1373,7 +1378,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\vshard_index\x18\x0f \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\n" +
 	"shardIndex\"?\n" +
 	"\vReportBatch\x120\n" +
-	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports*\xe7\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports*\x80\x02\n" +
 	"\n" +
 	"SignalKind\x12\x1b\n" +
 	"\x17SIGNAL_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -1383,7 +1388,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x10SIGNAL_KIND_WAKE\x10\x04\x12\x16\n" +
 	"\x12SIGNAL_KIND_ABSENT\x10\x05\x12\x18\n" +
 	"\x14SIGNAL_KIND_DRAINING\x10\x06\x12\x1b\n" +
-	"\x17SIGNAL_KIND_QUARANTINED\x10\x10*`\n" +
+	"\x17SIGNAL_KIND_QUARANTINED\x10\x10\x12\x17\n" +
+	"\x12SIGNAL_KIND_CLOSED\x10\xdc\x01*`\n" +
 	"\rReplicaStatus\x12\x1a\n" +
 	"\x16REPLICA_STATUS_PRESENT\x10\x00\x12\x1a\n" +
 	"\x16REPLICA_STATUS_REMOVED\x10\x01\x12\x17\n" +

@@ -250,10 +250,21 @@ func TestReadIsNotDelayedByAbandonedActiveTransfers(t *testing.T) {
 	}
 	writeSnapshot(t, c, documentCount, 1, 64<<10)
 	c.RunFor(time.Minute)
-	owner.Uplink = &world.Uplink{BytesPerSecond: 2 * slowLinkBytesPerSecond}
 	for index := range documentCount {
 		reader.Do(func() { submitRead(reader, index, func(*wire.Response) {}) })
 	}
+	// The link slows down when a transfer of each document has begun, whatever the order of their confirmations.
+	begunIDs := map[uint64]bool{}
+	c.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
+		for _, message := range frame.Messages {
+			if streamID := message.GetResponse().GetStreamId(); streamID != 0 {
+				begunIDs[streamID] = true
+			}
+		}
+		return true
+	}
+	require.True(t, c.RunUntil(time.Second, func() bool { return len(begunIDs) == documentCount }))
+	owner.Uplink = &world.Uplink{BytesPerSecond: 2 * slowLinkBytesPerSecond}
 	c.RunFor(15 * time.Second)
 	isFinished := false
 	reader.Do(func() {

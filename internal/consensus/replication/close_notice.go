@@ -1,0 +1,50 @@
+package replication
+
+import (
+	"github.com/bivane/fabric/internal/consensus/raft"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// A leader that closes its group sends each member one signal, which gets no answer. It carries the last commit, which no
+// later append would, so the follower applies its tail and closes too. A follower that misses it closes at followerIdleTimeout.
+
+func (s *signaler) announceClose() {
+	r := s.replica
+	if !r.engine.env.ClusterVersion.IsFinalized() {
+		r.sender.broadcastHeartbeat()
+		s.broadcastSignal(wire.SignalKind_SIGNAL_KIND_NOT_LEADING)
+		return
+	}
+	for index := range r.endpoints {
+		if recipient := &r.endpoints[index]; recipient.replicaID != r.ID() && recipient.isReachable() {
+			notice := newSignal(r.key, r.state, recipient.replicaID, wire.SignalKind_SIGNAL_KIND_CLOSED)
+			notice.GetSignal().CommitTerm, notice.GetSignal().Commit = r.log.Applied().Term, r.log.Applied().Index
+			recipient.flushSpareAppends()
+			recipient.peer.Send(notice)
+		}
+	}
+}
+
+// loadIfUnapplied loads the recipient of notice if that may commit a part of its log. Otherwise it returns nil.
+func (e *Engine) loadIfUnapplied(key string, notice *wire.Signal) *Replica {
+	state := e.catalog.FindState(key)
+	if !isRecipient(state, notice) || !state.HasTail || e.catalog.IsRecovering(state) {
+		return nil
+	}
+	return e.loadReplica(key, state)
+}
+
+func (s *signaler) handleClose(notice *wire.Signal) {
+	r := s.replica
+	if !r.IsRecovering() && notice.Term == r.Term() && r.core.LearnCommit(raft.Position{Term: notice.CommitTerm, Index: notice.Commit}) {
+		r.finishStep()
+	}
+	if r.isUnloaded {
+		return
+	}
+	wasFollowing := notice.Term == r.Term() && notice.From == r.core.LeaderID()
+	s.handleDenial(notice)
+	if wasFollowing && !r.isUnloaded && r.leadership == nil && !r.isInUse() {
+		r.closeIdle()
+	}
+}
