@@ -50,8 +50,8 @@ func TestStaleHomeShardReplicasFindTheirRemovalAlthoughAttemptsFailSlowly(t *tes
 	s.drainHomeShard()
 	for _, node := range former[1:3] {
 		s.destroyNode(node)
-		s.declareLost(node)
 	}
+	s.declareLost(former[1:3]...)
 	s.runFor(10 * time.Second)
 	// The owner repeats its hint after a change of its ring neighbours, and otherwise only every 5 minutes.
 	s.OnReceive = func(from, to *world.Node, frame *wire.Frame) {
