@@ -68,6 +68,16 @@ func (c *Client) dialNode(ctx context.Context, baseURL, query string) (*connecti
 	return conn, nil
 }
 
+// dialOptionalNode is dialNode for a Client that has a connection, which it does not leave for a slow node.
+func (c *Client) dialOptionalNode(ctx context.Context, baseURL, query string) (*connection, error) {
+	conn, err := c.dialNode(ctx, baseURL, query)
+	if err == nil && conn.hello.GetIsSlow() {
+		conn.stream.Close()
+		return nil, fmt.Errorf("connect to %s: the node's network is slow", baseURL)
+	}
+	return conn, err
+}
+
 // parseOverload returns the error that an HTTP response with the status 429 stands for, and otherwise nil.
 func parseOverload(encoded io.Reader) error {
 	response, err := http.ReadResponse(bufio.NewReader(encoded), nil) //nolint:bodyclose // The dialer closes the connection.

@@ -112,7 +112,7 @@ func (c *Client) dialSite(ctx context.Context, site Site) (*connection, error) {
 	if len(site.URLs) == 0 {
 		return nil, errors.New("the site has no usable URL")
 	}
-	return c.dialNode(ctx, nodes.takeURL(), query)
+	return c.dialOptionalNode(ctx, nodes.takeURL(), query)
 }
 
 // replaceConnection adopts next in place of current, which works, once that repeats no transfer or

@@ -655,7 +655,9 @@ type Hello struct {
 	// The node has just started, so its sites, RTTs and coordinates may be wrong. A search is worth repeating soon.
 	HasProvisionalSites *bool `protobuf:"varint,12,opt,name=has_provisional_sites,json=hasProvisionalSites,proto3,oneof" json:"has_provisional_sites,omitempty"`
 	// The node takes Open.yjs_state_vector.
-	HasYjsSync    *bool `protobuf:"varint,13,opt,name=has_yjs_sync,json=hasYjsSync,proto3,oneof" json:"has_yjs_sync,omitempty"`
+	HasYjsSync *bool `protobuf:"varint,13,opt,name=has_yjs_sync,json=hasYjsSync,proto3,oneof" json:"has_yjs_sync,omitempty"`
+	// The node's network is slower than that of its site's other nodes. A client that has a connection keeps that one.
+	IsSlow        *bool `protobuf:"varint,260,opt,name=is_slow,json=isSlow,proto3,oneof" json:"is_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,13 @@ func (x *Hello) GetHasProvisionalSites() bool {
 func (x *Hello) GetHasYjsSync() bool {
 	if x != nil && x.HasYjsSync != nil {
 		return *x.HasYjsSync
+	}
+	return false
+}
+
+func (x *Hello) GetIsSlow() bool {
+	if x != nil && x.IsSlow != nil {
+		return *x.IsSlow
 	}
 	return false
 }
@@ -3367,7 +3376,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x10presence_refused\x18\x0e \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x0fpresenceRefused\x12,\n" +
 	"\x04busy\x18\x0f \x01(\v2\x16.bivane.client.v1.BusyH\x00R\x04busy\x12$\n" +
 	"\ravoid_site_ms\x18\x10 \x01(\rH\x00R\vavoidSiteMsB\x06\n" +
-	"\x04body\"\xfa\x02\n" +
+	"\x04body\"\xa5\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12,\n" +
@@ -3379,11 +3388,14 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"network_id\x18\v \x01(\rH\x01R\tnetworkId\x88\x01\x01\x127\n" +
 	"\x15has_provisional_sites\x18\f \x01(\bH\x02R\x13hasProvisionalSites\x88\x01\x01\x12%\n" +
 	"\fhas_yjs_sync\x18\r \x01(\bH\x03R\n" +
-	"hasYjsSync\x88\x01\x01B\v\n" +
+	"hasYjsSync\x88\x01\x01\x12\x1d\n" +
+	"\ais_slow\x18\x84\x02 \x01(\bH\x04R\x06isSlow\x88\x01\x01B\v\n" +
 	"\t_site_mapB\r\n" +
 	"\v_network_idB\x18\n" +
 	"\x16_has_provisional_sitesB\x0f\n" +
-	"\r_has_yjs_sync\"\xf1\x01\n" +
+	"\r_has_yjs_syncB\n" +
+	"\n" +
+	"\b_is_slow\"\xf1\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x12\x12\n" +

@@ -363,6 +363,10 @@ func (m *Hello) CloneVT() *Hello {
 		tmpVal := *rhs
 		r.HasYjsSync = &tmpVal
 	}
+	if rhs := m.IsSlow; rhs != nil {
+		tmpVal := *rhs
+		r.IsSlow = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1921,6 +1925,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSlow != nil {
+		i--
+		if *m.IsSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HasYjsSync != nil {
 		i--
@@ -4603,6 +4619,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.HasYjsSync != nil {
 		n += 2
 	}
+	if m.IsSlow != nil {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6997,6 +7016,27 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.HasYjsSync = &b
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsSlow = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,7 +30,6 @@ import (
 )
 
 const (
-	isolationCheckInterval = 250 * time.Millisecond
 	// turnTimeout is how long one turn of the event loop may take before connections are closed.
 	turnTimeout = 10 * time.Second
 )
@@ -53,7 +52,9 @@ type Config struct {
 	CheckAccess func() *wire.Error
 	// CheckHealth returns why clients should use another node, or nil. It does not block.
 	CheckHealth func() *wire.Error
-	// HealthChanges receives a value after the result of CheckHealth has changed.
+	// IsSlowerThanSite reports that the site's other nodes would serve clients faster. It may be nil.
+	IsSlowerThanSite func() bool
+	// HealthChanges receives a value after the result of CheckHealth or IsSlowerThanSite has changed.
 	HealthChanges <-chan struct{}
 	// IsSpilled reports whether the client that has drawn the random ticket should use another site.
 	IsSpilled func(ticket uint64) bool
@@ -82,6 +83,8 @@ type Gateway struct {
 	compaction   *compaction.Handler
 	native       *native.Handler
 	shuttingDown atomic.Bool
+	// isRedirecting is set while the clients that a slow node has disconnected choose their next node.
+	isRedirecting atomic.Bool
 }
 
 // New returns a Gateway. It fails if config.AllowedOrigins is malformed.
@@ -114,11 +117,11 @@ func New(config Config) (*Gateway, error) {
 	g.native = native.New(native.Config{
 		Service: g.compaction.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
 		Gate: config.Gate, Sites: config.Sites, CheckHealth: g.checkHealth, CountError: countError,
-		Yjs: g.compaction, YjsMerger: g.compaction, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled,
+		Yjs: g.compaction, YjsMerger: g.compaction, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled, IsSlow: config.IsSlowerThanSite,
 		ClusterVersion: config.ClusterVersion,
 	})
 	if config.HealthChanges != nil {
-		go g.watchIsolation()
+		go g.watchHealth()
 	}
 	return g, nil
 }
@@ -147,6 +150,8 @@ func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 	switch refusal := g.checkAccess(r, path); {
 	case refusal != nil:
 		problem.Write(w, refusal)
+	case g.shouldRedirect(r):
+		problem.Write(w, protocol.NewError(protocol.CodeUnavailable, "the network of node %s is slow: use another node of site %s", g.config.Node, g.config.Site))
 	case path+"/" == documentsPrefix:
 		g.documents.ServeCollection(w, r)
 	case strings.HasPrefix(path, documentsPrefix):
@@ -212,23 +217,6 @@ func (g *Gateway) serveYjsDocument(w http.ResponseWriter, r *http.Request, escap
 	} else {
 		g.documents.ServeYjsDocument(w, r, escapedID)
 	}
-}
-
-// watchIsolation sends idle clients to another site, who would learn of the isolation only from their
-// next keepalive. It acts on the second check in a row, so that a brief false positive moves no client.
-func (g *Gateway) watchIsolation() {
-	for range g.config.HealthChanges {
-		for wasIsolated := false; g.isIsolated(); wasIsolated = true {
-			if wasIsolated {
-				_ = g.hub.CloseAll(context.Background()) // It fails only with its context.
-			}
-			time.Sleep(isolationCheckInterval)
-		}
-	}
-}
-
-func (g *Gateway) isIsolated() bool {
-	return !g.shuttingDown.Load() && g.config.CheckHealth().GetCode() == wire.ErrorCode_ERROR_CODE_SITE_ISOLATED
 }
 
 func (g *Gateway) checkHealth() *protocol.Error {

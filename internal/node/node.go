@@ -264,7 +264,8 @@ func (n *node) startGateway(context.Context) error {
 		Site: n.self.Site, Node: n.self.Name, Sites: &n.state.sites, Turn: &n.turn, Gate: n.gate,
 		IsSpilled:   n.fabric.Offload().IsSpilled,
 		CheckAccess: n.access.clientRefusal.Load, CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
-		Verifier: n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
+		IsSlowerThanSite: n.state.isSlowerThanSite.Load,
+		Verifier:         n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},
 		Logger: n.logger, Registerer: n.metrics.registry, YjsQueue: queue, ClusterVersion: &n.env.ClusterVersion,
 	})

@@ -66,8 +66,11 @@ func (n *node) checkReadiness(excluded ...string) *wire.Error {
 	case refusal == nil && n.secrets.verifier.LacksKeys():
 		return refusalNoTokenKeys
 	case refusal == nil:
-		if n.loop.Admission().IsOverloaded() && !slices.Contains(excluded, conditionOverload) {
-			refusal = refusalOverloaded
+		// A load balancer has no better node for a site that is slow as a whole.
+		if !slices.Contains(excluded, conditionOverload) {
+			if refusal = n.state.siteFault.Load(); refusal == nil && n.loop.Admission().IsOverloaded() {
+				refusal = refusalOverloaded
+			}
 		}
 		return cmp.Or(n.checkHealth(), n.secrets.tokenClock.checkOffset(), refusal)
 	case refusal == refusalRecovering:

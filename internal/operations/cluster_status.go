@@ -136,11 +136,11 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 }
 
 // revokeSafeToStop clears SafeToStop of the nodes whose census counted a voter that nodes lists as unreachable,
-// disk_stalled or stopping, or with recovering replicas. The voter's state may have changed after that node answered.
+// isolated, disk_stalled or stopping, or with recovering replicas. The voter's state may have changed after that node answered.
 func revokeSafeToStop(nodes []*wire.NodeStatus, dependencies []*wire.StopDependency) {
 	isFailed, isRevoked := map[string]bool{}, map[string]bool{}
 	for _, node := range nodes {
-		isFailed[node.Name] = slices.Contains([]string{StateUnreachable, StateDiskStalled, StateStopping}, node.State) || node.RecoveringReplicas > 0
+		isFailed[node.Name] = slices.Contains([]string{StateUnreachable, StateIsolated, StateDiskStalled, StateStopping}, node.State) || node.RecoveringReplicas > 0
 	}
 	for _, dependency := range dependencies {
 		isRevoked[dependency.Node] = slices.ContainsFunc(dependency.VoterNodes, func(name string) bool { return isFailed[name] })

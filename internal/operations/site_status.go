@@ -16,7 +16,7 @@ import (
 // maxCountedDormant bounds the dormant replicas that one status query reads.
 const maxCountedDormant = 256
 
-// The values of NodeStatus.State and SiteSummary.State.
+// The values of NodeStatus.State and SiteSummary.State. A node with an overlay.Fault has the name of that.
 const (
 	StateHealthy     = "healthy"
 	StateDegraded    = "degraded"
@@ -28,6 +28,7 @@ const (
 	StateOverloaded  = "overloaded"
 	StateNoTokenKeys = "no_token_keys"
 	StateDiskStalled = "disk_stalled"
+	StateIsolated    = "isolated"
 	StateUnreachable = "unreachable"
 )
 
@@ -152,8 +153,8 @@ func (m *Manager) SetLacksTokenKeys(lacksTokenKeys bool) { m.lacksTokenKeys = la
 
 func (m *Manager) determineLocalState() string {
 	switch local := m.Overlay.LocalNode(); {
-	case m.Links.IsDiskStalled():
-		return StateDiskStalled
+	case local.Fault >= overlay.FaultDiskStalled:
+		return local.Fault.String()
 	case m.Engine.IsStopping():
 		return StateStopping
 	case !m.Overlay.IsJoined():
@@ -162,6 +163,8 @@ func (m *Manager) determineLocalState() string {
 		return StateRecovering
 	case local.Draining:
 		return StateDraining
+	case local.Fault != overlay.FaultNone:
+		return local.Fault.String()
 	case local.Full:
 		return StateFull
 	case m.lacksTokenKeys:

@@ -226,7 +226,7 @@ func (p *Placer) measureRTT(peer *link.Peer, done func(time.Duration, error)) {
 			switch site := p.overlay.PeekSite(peer.Node().Site); {
 			case err != nil:
 				done(0, err)
-			case site != nil && p.overlay.HasUplinkDelay(site):
+			case site != nil && p.overlay.HasUplinkDelay(peer.Node()):
 				done(p.overlay.EstimateRTT(p.overlay.LocalSite(), site), nil)
 			case wasConnected && (peer.IsBusy() || !haveDiverged(clock.Now()-sentAt, linkRTT)):
 				done(linkRTT, nil)

@@ -89,7 +89,7 @@ func (m *Migrator) completeMove(replica *replication.Replica, own *move) {
 	targetID := replica.Configuration().TargetOwnerId
 	if own != nil {
 		target := replica.MemberStatus(targetID)
-		isUsable := !target.IsLost && target.Peer.IsAvailable()
+		isUsable := !target.IsLost && target.Peer.IsAvailable() && (targetID == replica.ID() || !target.Peer.IsAvoided())
 		own.isDecided = isUsable
 		if isUsable && targetID != replica.ID() {
 			if target.IsCurrent {

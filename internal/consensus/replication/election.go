@@ -105,11 +105,14 @@ func (e *election) continueAttempt() {
 	}
 }
 
-// shouldAvoidOwnership reports whether this node is stopping or has a stalled disk, and the other
+// shouldAvoidOwnership reports whether this node is stopping, has a stalled disk or is avoided, and the other
 // voters can commit without it.
 func (e *election) shouldAvoidOwnership() bool {
-	r := e.replica
-	return (r.engine.isStopping || r.engine.links.IsDiskStalled()) && r.endpoints.hasQuorum((*endpoint).canTakeOwnership)
+	r, links := e.replica, e.replica.engine.links
+	if r.engine.isStopping || links.IsDiskStalled() {
+		return r.endpoints.hasQuorum((*endpoint).canTakeOwnership)
+	}
+	return links.Self().IsAvoided() && r.endpoints.hasQuorum((*endpoint).canKeepOwnership)
 }
 
 // findExpectedOwner returns the other, healthy replica that should campaign first, or nil. A group has no
@@ -120,7 +123,7 @@ func (e *election) findExpectedOwner() *endpoint {
 	owner := r.endpoints.findByID(r.Record().OwnerId)
 	target := r.endpoints.findByID(r.Configuration().TargetOwnerId)
 	switch {
-	case owner == nil || !owner.canTakeOwnership():
+	case owner == nil || !owner.canKeepOwnership():
 		return nil
 	case target != nil && target != owner:
 		if target.canTakeOwnership() {

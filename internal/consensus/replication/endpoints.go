@@ -48,6 +48,9 @@ func (e *endpoint) canTakeOwnership() bool {
 	return !e.peer.IsSelf() && !e.isLost() && e.peer.IsAvailable()
 }
 
+// canKeepOwnership reports whether the member could take the ownership, and has no fault for which it would pass it on.
+func (e *endpoint) canKeepOwnership() bool { return e.canTakeOwnership() && !e.peer.IsAvoided() }
+
 // endpointList starts with the members, in the order of the applied configuration. It holds values, because
 // each pointer would cost an edit a cache miss. A pointer to an element must not be kept across a step.
 type endpointList []endpoint
@@ -104,14 +107,14 @@ func (l endpointList) hasQuorum(counts func(*endpoint) bool) bool {
 }
 
 // chooseSuccessor returns the target of a move if that voter can take the ownership, or else the first that can,
-// or 0. A voter that is far behind would lose the election, so it is the last choice, after one that is stopping.
+// or 0. A voter that is far behind would lose the election, so it is the last choice, after one that is stopping or avoided.
 func (r *Replica) chooseSuccessor() (successorID uint64) {
 	bestRank := 0
 	for _, member := range r.endpoints {
 		rank := 3
 		if r.engine.IsLagging(r.key, member.replicaID) || r.MemberStatus(member.replicaID).NeedsState {
 			rank = 1
-		} else if member.peer.IsStopping() {
+		} else if member.peer.IsStopping() || member.peer.IsAvoided() {
 			rank = 2
 		} else if member.replicaID == r.Configuration().TargetOwnerId {
 			rank = 4

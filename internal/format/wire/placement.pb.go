@@ -477,8 +477,10 @@ func (x *Age) GetFluentMilliseconds() uint32 {
 
 // Survey asks an entry site for its RTTs to the nodes of candidate owner sites.
 type Survey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// A health check has no nodes. Release 0.3.0 answers it as a ping.
+	HealthCheck   *HealthCheck `protobuf:"bytes,260,opt,name=health_check,json=healthCheck,proto3" json:"health_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,19 +522,94 @@ func (x *Survey) GetNodes() []*Node {
 	return nil
 }
 
+func (x *Survey) GetHealthCheck() *HealthCheck {
+	if x != nil {
+		return x.HealthCheck
+	}
+	return nil
+}
+
+// HealthCheck asks for the measurements that the sender compares its own with.
+type HealthCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receiver starts a sync, so that its next answer has a recent duration.
+	MeasuresSync bool `protobuf:"varint,1,opt,name=measures_sync,json=measuresSync,proto3" json:"measures_sync,omitempty"`
+	// The receiver, a node of the sender's site, starts to measure its own health.
+	MeasuresHealth bool `protobuf:"varint,2,opt,name=measures_health,json=measuresHealth,proto3" json:"measures_health,omitempty"`
+	// Nodes that the sender does not reach, and that the receiver probes.
+	LostNodes     []*Node `protobuf:"bytes,3,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HealthCheck) Reset() {
+	*x = HealthCheck{}
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthCheck) ProtoMessage() {}
+
+func (x *HealthCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
+func (*HealthCheck) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HealthCheck) GetMeasuresSync() bool {
+	if x != nil {
+		return x.MeasuresSync
+	}
+	return false
+}
+
+func (x *HealthCheck) GetMeasuresHealth() bool {
+	if x != nil {
+		return x.MeasuresHealth
+	}
+	return false
+}
+
+func (x *HealthCheck) GetLostNodes() []*Node {
+	if x != nil {
+		return x.LostNodes
+	}
+	return nil
+}
+
 // SurveyResult has the RTTs of the surveyed sites that answered, and of the sender's nearest sites.
 type SurveyResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Sites []*SiteRTT             `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
 	// How long the sender's syncs take.
 	SyncMicroseconds uint32 `protobuf:"varint,15,opt,name=sync_microseconds,json=syncMicroseconds,proto3" json:"sync_microseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In the answer to a health check: the sender has just measured its links and its disk, and found no fault.
+	IsHealthy bool `protobuf:"varint,260,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
+	// It reaches one of HealthCheck.lost_nodes.
+	ReachesLostNode bool `protobuf:"varint,261,opt,name=reaches_lost_node,json=reachesLostNode,proto3" json:"reaches_lost_node,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +621,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +634,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SurveyResult) GetSites() []*SiteRTT {
@@ -574,6 +651,20 @@ func (x *SurveyResult) GetSyncMicroseconds() uint32 {
 	return 0
 }
 
+func (x *SurveyResult) GetIsHealthy() bool {
+	if x != nil {
+		return x.IsHealthy
+	}
+	return false
+}
+
+func (x *SurveyResult) GetReachesLostNode() bool {
+	if x != nil {
+		return x.ReachesLostNode
+	}
+	return false
+}
+
 // SiteRTT is a measured RTT from the sender to a site.
 type SiteRTT struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -585,7 +676,7 @@ type SiteRTT struct {
 
 func (x *SiteRTT) Reset() {
 	*x = SiteRTT{}
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +688,7 @@ func (x *SiteRTT) String() string {
 func (*SiteRTT) ProtoMessage() {}
 
 func (x *SiteRTT) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +701,7 @@ func (x *SiteRTT) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRTT.ProtoReflect.Descriptor instead.
 func (*SiteRTT) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteRTT) GetSite() string {
@@ -637,7 +728,7 @@ type ShardSurvey struct {
 
 func (x *ShardSurvey) Reset() {
 	*x = ShardSurvey{}
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +740,7 @@ func (x *ShardSurvey) String() string {
 func (*ShardSurvey) ProtoMessage() {}
 
 func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +753,7 @@ func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSurvey.ProtoReflect.Descriptor instead.
 func (*ShardSurvey) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardSurvey) GetShards() []*ShardReport {
@@ -686,7 +777,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +789,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_placement_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +802,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardReport) GetIndex() uint32 {
@@ -793,12 +884,21 @@ const file_bivane_wire_v1_placement_proto_rawDesc = "" +
 	"\x03Age\x12+\n" +
 	"\x11real_milliseconds\x18\x01 \x01(\rR\x10realMilliseconds\x12/\n" +
 	"\x13typing_milliseconds\x18\x02 \x01(\rR\x12typingMilliseconds\x12/\n" +
-	"\x13fluent_milliseconds\x18\x03 \x01(\rR\x12fluentMilliseconds\"4\n" +
+	"\x13fluent_milliseconds\x18\x03 \x01(\rR\x12fluentMilliseconds\"u\n" +
 	"\x06Survey\x12*\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x14.bivane.wire.v1.NodeR\x05nodes\"j\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x14.bivane.wire.v1.NodeR\x05nodes\x12?\n" +
+	"\fhealth_check\x18\x84\x02 \x01(\v2\x1b.bivane.wire.v1.HealthCheckR\vhealthCheck\"\x90\x01\n" +
+	"\vHealthCheck\x12#\n" +
+	"\rmeasures_sync\x18\x01 \x01(\bR\fmeasuresSync\x12'\n" +
+	"\x0fmeasures_health\x18\x02 \x01(\bR\x0emeasuresHealth\x123\n" +
+	"\n" +
+	"lost_nodes\x18\x03 \x03(\v2\x14.bivane.wire.v1.NodeR\tlostNodes\"\xb7\x01\n" +
 	"\fSurveyResult\x12-\n" +
 	"\x05sites\x18\x01 \x03(\v2\x17.bivane.wire.v1.SiteRTTR\x05sites\x12+\n" +
-	"\x11sync_microseconds\x18\x0f \x01(\rR\x10syncMicroseconds\"A\n" +
+	"\x11sync_microseconds\x18\x0f \x01(\rR\x10syncMicroseconds\x12\x1e\n" +
+	"\n" +
+	"is_healthy\x18\x84\x02 \x01(\bR\tisHealthy\x12+\n" +
+	"\x11reaches_lost_node\x18\x85\x02 \x01(\bR\x0freachesLostNode\"A\n" +
 	"\aSiteRTT\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\"\n" +
 	"\fmicroseconds\x18\x02 \x01(\rR\fmicroseconds\"B\n" +
@@ -831,7 +931,7 @@ func file_bivane_wire_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_wire_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_bivane_wire_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_bivane_wire_v1_placement_proto_goTypes = []any{
 	(MoveReason)(0),          // 0: bivane.wire.v1.MoveReason
 	(*PlacementHistory)(nil), // 1: bivane.wire.v1.PlacementHistory
@@ -839,12 +939,13 @@ var file_bivane_wire_v1_placement_proto_goTypes = []any{
 	(*PersonHistory)(nil),    // 3: bivane.wire.v1.PersonHistory
 	(*Age)(nil),              // 4: bivane.wire.v1.Age
 	(*Survey)(nil),           // 5: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),     // 6: bivane.wire.v1.SurveyResult
-	(*SiteRTT)(nil),          // 7: bivane.wire.v1.SiteRTT
-	(*ShardSurvey)(nil),      // 8: bivane.wire.v1.ShardSurvey
-	(*ShardReport)(nil),      // 9: bivane.wire.v1.ShardReport
-	(*Node)(nil),             // 10: bivane.wire.v1.Node
-	(*Coordinate)(nil),       // 11: bivane.wire.v1.Coordinate
+	(*HealthCheck)(nil),      // 6: bivane.wire.v1.HealthCheck
+	(*SurveyResult)(nil),     // 7: bivane.wire.v1.SurveyResult
+	(*SiteRTT)(nil),          // 8: bivane.wire.v1.SiteRTT
+	(*ShardSurvey)(nil),      // 9: bivane.wire.v1.ShardSurvey
+	(*ShardReport)(nil),      // 10: bivane.wire.v1.ShardReport
+	(*Node)(nil),             // 11: bivane.wire.v1.Node
+	(*Coordinate)(nil),       // 12: bivane.wire.v1.Coordinate
 }
 var file_bivane_wire_v1_placement_proto_depIdxs = []int32{
 	0,  // 0: bivane.wire.v1.PlacementHistory.reason:type_name -> bivane.wire.v1.MoveReason
@@ -853,15 +954,17 @@ var file_bivane_wire_v1_placement_proto_depIdxs = []int32{
 	4,  // 3: bivane.wire.v1.EntryHistory.typed:type_name -> bivane.wire.v1.Age
 	3,  // 4: bivane.wire.v1.EntryHistory.people:type_name -> bivane.wire.v1.PersonHistory
 	4,  // 5: bivane.wire.v1.PersonHistory.active:type_name -> bivane.wire.v1.Age
-	10, // 6: bivane.wire.v1.Survey.nodes:type_name -> bivane.wire.v1.Node
-	7,  // 7: bivane.wire.v1.SurveyResult.sites:type_name -> bivane.wire.v1.SiteRTT
-	9,  // 8: bivane.wire.v1.ShardSurvey.shards:type_name -> bivane.wire.v1.ShardReport
-	11, // 9: bivane.wire.v1.ShardReport.owner_coordinate:type_name -> bivane.wire.v1.Coordinate
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 6: bivane.wire.v1.Survey.nodes:type_name -> bivane.wire.v1.Node
+	6,  // 7: bivane.wire.v1.Survey.health_check:type_name -> bivane.wire.v1.HealthCheck
+	11, // 8: bivane.wire.v1.HealthCheck.lost_nodes:type_name -> bivane.wire.v1.Node
+	8,  // 9: bivane.wire.v1.SurveyResult.sites:type_name -> bivane.wire.v1.SiteRTT
+	10, // 10: bivane.wire.v1.ShardSurvey.shards:type_name -> bivane.wire.v1.ShardReport
+	12, // 11: bivane.wire.v1.ShardReport.owner_coordinate:type_name -> bivane.wire.v1.Coordinate
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_placement_proto_init() }
@@ -878,7 +981,7 @@ func file_bivane_wire_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_placement_proto_rawDesc), len(file_bivane_wire_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,7 +42,7 @@ func describeSite(site *overlay.Site) *protocol.Site {
 	description := &protocol.Site{Name: site.Name(), FailureDomain: site.FailureDomain(), Urls: make([]string, 0, len(site.Nodes()))}
 	nodeCount := 0
 	for _, node := range site.Nodes() {
-		if node.Draining || node.ClientURL == "" {
+		if node.Draining || node.IsBypassed || node.ClientURL == "" {
 			continue
 		}
 		if nodeCount++; !slices.Contains(description.Urls, node.ClientURL) {

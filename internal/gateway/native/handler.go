@@ -48,6 +48,8 @@ type Config struct {
 	Gate       *capacity.Gate
 	Site, Node string
 	Sites      *discovery.Catalog
+	// IsSlow, unless it is nil, sets protocol.Hello.IsSlow.
+	IsSlow func() bool
 	// CheckHealth returns why clients should use another node, or nil.
 	CheckHealth func() *protocol.Error
 	// IsSpilled, unless it is nil, reports whether the client that has drawn ticket should use another site.
@@ -125,6 +127,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	hello := &protocol.Hello{Site: h.config.Site, Node: h.config.Node, Limits: limits}
 	if h.config.ClusterVersion.IsFinalized() {
 		hello.HasYjsSync = new(true)
+	}
+	if h.config.IsSlow != nil && h.config.IsSlow() {
+		hello.IsSlow = new(true)
 	}
 	if failure := h.config.Sites.FillHello(hello, r); failure != nil {
 		c.goAway(failure)

@@ -46,6 +46,8 @@ var disturbances = []weighted[fault]{
 	{2, fault{"one_way_partition", (*injector).blockOneWay}},
 	{2, partialPartitionFault},
 	{2, fault{"random_partition", (*injector).splitCluster}},
+	{2, fault{"wan_loss", (*injector).blockWAN}},
+	{2, fault{"flapping", (*injector).flapFault}},
 	{2, fault{"slow_link", (*injector).slowLinks}},
 	{2, fault{"slow_disk", (*injector).slowDisks}},
 	{2, fault{"hung_disk", onEachNode(func(node *world.Node) { node.Disk.SetHung(true) }, func(node *world.Node) {
@@ -135,6 +137,40 @@ func (n *injector) blockOneWay(targets []*world.Node) func() {
 	return n.Block(func(from, to *world.Node) bool {
 		return slices.Contains(targets, from) == isOutbound && slices.Contains(targets, to) != isOutbound
 	}).Heal
+}
+
+// blockWAN cuts targets off from all other sites, in one direction or in both.
+func (n *injector) blockWAN(targets []*world.Node) func() {
+	blocksSent := n.DrawBool(2.0 / 3)
+	blocksReceived := !blocksSent || n.DrawBool(0.5)
+	return n.Block(func(from, to *world.Node) bool {
+		return from.Self.Site != to.Self.Site && (blocksSent && slices.Contains(targets, from) || blocksReceived && slices.Contains(targets, to))
+	}).Heal
+}
+
+// flapFault starts and ends a fault of the links or the disks of targets again and again.
+func (n *injector) flapFault(targets []*world.Node) func() {
+	start, halfPeriod := drawOne(n.cluster, n.blockWAN, n.slowLinks, n.slowDisks), n.drawLogUniform(200*time.Millisecond, 3*time.Second)
+	heal, hasEnded := start(targets), false
+	var toggleFault func()
+	toggleFault = func() {
+		switch {
+		case hasEnded:
+			return
+		case heal == nil:
+			heal = start(targets)
+		default:
+			heal()
+			heal = nil
+		}
+		n.AfterFunc(halfPeriod, toggleFault)
+	}
+	n.AfterFunc(halfPeriod, toggleFault)
+	return func() {
+		if hasEnded = true; heal != nil {
+			heal()
+		}
+	}
 }
 
 func (n *injector) drawHalf() []*world.Node {

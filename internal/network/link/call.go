@@ -15,6 +15,7 @@ var (
 	ErrTimeout     = errors.New("no reply within the timeout")
 	ErrReset       = errors.New("link was reset")
 	ErrSuspected   = errors.New("peer is unreachable")
+	ErrAvoided     = errors.New("peer has a fault of its network or its disk")
 	ErrDiskStalled = errors.New("peer's disk does not complete syncs")
 )
 
@@ -43,6 +44,8 @@ type Call struct {
 	// needsDisk is set if the peer replies after a sync.
 	needsDisk  bool
 	isExtended bool
+	// needsService is set if another node takes the request once the peer is avoided.
+	needsService bool
 	// done is nil once the call has ended.
 	done func(*wire.Message, error)
 }
@@ -86,6 +89,9 @@ func (q *SendQueue) Reply(request, reply *wire.Message) {
 // ExtendWhileBusy postpones the timeout while load can explain it. It is for a request that the caller
 // would only send again, which would add to that load (I10).
 func (c *Call) ExtendWhileBusy() { c.isExtended = true }
+
+// FailWhenAvoided ends the call with ErrAvoided if the peer becomes avoided.
+func (c *Call) FailWhenAvoided() { c.needsService = true }
 
 // HasID reports whether c is the call that peer knows by id. It accepts a nil call.
 func (c *Call) HasID(peer *Peer, id uint64) bool { return c != nil && c.peer == peer && c.id == id }

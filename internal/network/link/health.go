@@ -55,6 +55,19 @@ func (p *Peer) IsSuspected() bool { return p.monitor.IsSuspected() }
 // IsAvailable reports that the peer is not suspected and its disk is not stalled.
 func (p *Peer) IsAvailable() bool { return p.monitor.IsAvailable() }
 
+// IsAvoided reports that the peer has published a fault for which other nodes take its requests and its ownerships.
+func (p *Peer) IsAvoided() bool { return p.isAvoided }
+
+// SetAvoided takes the result of overlay.Health.CanServe.
+func (p *Peer) SetAvoided(isAvoided bool) {
+	if isAvoided == p.isAvoided {
+		return
+	}
+	p.isAvoided = isAvoided
+	p.calls.failCalls(ErrAvoided, func(call *Call) bool { return isAvoided && call.needsService })
+	monitoredLink{p}.HandleChange()
+}
+
 // DownDuration returns how long the peer has been unavailable, or 0 if it is available.
 func (p *Peer) DownDuration() time.Duration { return p.monitor.GetDownDuration() }
 
@@ -74,6 +87,9 @@ func (m *Manager) GetDelay() time.Duration { return m.tracker.GetDelay() }
 
 // IsIsolated reports that this node's failure domain seems to be cut off from all others.
 func (m *Manager) IsIsolated() bool { return m.tracker.IsIsolated() }
+
+// MayBeIsolated precedes IsIsolated by the time that an overdue peer takes to become suspected.
+func (m *Manager) MayBeIsolated() bool { return m.tracker.MayBeIsolated() }
 
 // CheckQuorum returns the state of the quorum of record, and starts the checks that refine it. The handler
 // gets HandleHealthChange for a voter when the state may have changed.

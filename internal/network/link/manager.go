@@ -22,7 +22,7 @@ type Handler interface {
 	// HandleReset reports that messages to or from peer may have been lost. If either end watches
 	// the link, both ends get it.
 	HandleReset(peer *Peer)
-	// HandleHealthChange reports that IsOverdue, IsSuspected, IsAvailable or a result of CheckQuorum may have changed.
+	// HandleHealthChange reports that IsOverdue, IsSuspected, IsAvailable, IsAvoided or a result of CheckQuorum may have changed.
 	HandleHealthChange(peer *Peer)
 	// HandleRestart reports that a boot ID replaced an earlier one. It precedes that boot's messages.
 	HandleRestart(peer *Peer)

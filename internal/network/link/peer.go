@@ -15,6 +15,7 @@ type Peer struct {
 	// control is the connection on which this end sends all but large messages, or nil.
 	control    *connection
 	watchCount int
+	isAvoided  bool
 	// refusal is why the last connection was refused, by either end, at refusedAt. A later failure of a dial clears it.
 	refusal   error
 	refusedAt time.Duration

@@ -37,7 +37,7 @@ func (s *Site) CanHost(constraints Constraints) bool {
 }
 
 // HostPeer is RangePeer for a new replica: it skips the nodes that are not eligible, and if possible those that
-// are impaired or stopping. It returns nil unless the site can host.
+// cannot serve or are stopping. It returns nil unless the site can host.
 func (o *Overlay) HostPeer(site *Site, position uint64, constraints Constraints) *link.Peer {
 	host := o.getPeer(site.selectHost(position, constraints))
 	if suspected := site.selectNode(position, (*Node).isSuspected); host == nil && suspected != nil {
@@ -55,7 +55,7 @@ func (s *Site) IsHostStopping(position uint64) bool {
 
 // FindRangeHost returns the node whose own range holds position if it is eligible and not impaired, or nil.
 func (o *Overlay) FindRangeHost(site *Site, position uint64, constraints Constraints) *link.Peer {
-	if node := site.selectNode(position, func(*Node) bool { return true }); node != nil && IsEligible(constraints, node) && !node.isImpaired() {
+	if node := site.selectNode(position, func(*Node) bool { return true }); node != nil && IsEligible(constraints, node) && node.CanServe() && !node.isImpaired() {
 		return o.getPeer(node)
 	}
 	return nil
@@ -64,9 +64,7 @@ func (o *Overlay) FindRangeHost(site *Site, position uint64, constraints Constra
 // selectHost returns the node that takes a new replica of position, or nil.
 func (s *Site) selectHost(position uint64, constraints Constraints) *Node {
 	isEligible := func(node *Node) bool { return IsEligible(constraints, node) }
-	isHealthy := func(node *Node) bool {
-		return node.Impairment.SyncDelay == 0 && !node.Impairment.IsUnstable && !node.isStopping() && isEligible(node)
-	}
+	isHealthy := func(node *Node) bool { return node.CanServe() && !node.isStopping() && isEligible(node) }
 	if node := s.selectNode(position, isHealthy); node != nil {
 		return node
 	}

@@ -34,6 +34,11 @@ const (
 	FaultIsolated
 )
 
+var faultNames = [...]string{"none", "unstable", "slow_disk", "slow_network", "disk_stalled", "isolated"}
+
+// String returns the name that status, the metrics and the log use.
+func (f Fault) String() string { return faultNames[min(f, FaultIsolated)] }
+
 // DiskSpace is how much more a node can store. Each value includes the restrictions of the lower ones. The values
 // are sent to other nodes.
 type DiskSpace uint8
@@ -57,6 +62,18 @@ func decodeHealth(descriptor *wire.NodeDescriptor) Health {
 			SyncDelay:   time.Duration(descriptor.SyncDelayMs) * time.Millisecond, IsUnstable: descriptor.Unstable,
 		},
 	}
+}
+
+// CanServe reports whether the node should route its range and own documents, if another can do so instead.
+func (h Health) CanServe() bool { return !h.IsBypassed && h.Fault != FaultIsolated }
+
+// SetHealth publishes all of health but its DiskSpace.
+func (o *Overlay) SetHealth(health Health) {
+	o.publisher.changeDescriptor(func(next *wire.NodeDescriptor) {
+		impairment := health.Impairment
+		next.Fault, next.Bypassed, next.Unstable = uint32(health.Fault), health.IsBypassed, impairment.IsUnstable
+		next.UplinkDelayMs, next.SyncDelayMs = uint32(impairment.UplinkDelay.Milliseconds()), uint32(impairment.SyncDelay.Milliseconds())
+	})
 }
 
 // SetDiskSpace publishes the disk space of this node, if that has changed.

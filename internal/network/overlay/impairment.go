@@ -30,14 +30,6 @@ type Impairment struct {
 // GetFollowerDelay returns what the impairment adds to the acknowledgement of a follower.
 func (i Impairment) GetFollowerDelay() time.Duration { return i.UplinkDelay + i.SyncDelay }
 
-// SetImpairment publishes the impairment of this node, if that has changed.
-func (o *Overlay) SetImpairment(impairment Impairment) {
-	o.publisher.changeDescriptor(func(next *wire.NodeDescriptor) {
-		next.UplinkDelayMs, next.SyncDelayMs = uint32(impairment.UplinkDelay.Milliseconds()), uint32(impairment.SyncDelay.Milliseconds())
-		next.Unstable = impairment.IsUnstable
-	})
-}
-
 // SetSpillShare publishes the share, from 0 to 1, of new replicas that this node leaves to other sites.
 func (o *Overlay) SetSpillShare(share float64) {
 	o.publisher.changeDescriptor(func(next *wire.NodeDescriptor) { next.SpillEighths = uint32(math.Round(share * spillStepCount)) })
@@ -50,17 +42,18 @@ func (s *Site) IsSpilling(position uint64) bool {
 	return host != nil && position%spillStepCount < uint64(host.descriptor.SpillEighths)
 }
 
-// GetImpairment returns the impairment that a new replica would meet at the site. Its nodes share their
-// uplink, but HostPeer avoids a node with a bad disk.
+// GetImpairment returns the impairment that a new replica would meet at the site. The nodes that serve share
+// their uplink. A site whose only eligible nodes are bypassed is unstable, because those keep no ownership.
 func (s *Site) GetImpairment() (result Impairment) {
 	if !s.hasImpairedNode {
 		return result
 	}
 	if host := s.selectHost(0, Constraints{}); host != nil {
 		result = host.Impairment
+		result.IsUnstable = result.IsUnstable || host.IsBypassed
 	}
 	for _, node := range s.nodes {
-		if !node.isSuspected() {
+		if node.isServing() {
 			result.UplinkDelay = max(result.UplinkDelay, node.Impairment.UplinkDelay)
 		}
 	}
@@ -72,7 +65,11 @@ func (s *Site) HasImpairedNode() bool { return s.hasImpairedNode }
 
 func (n *Node) isImpaired() bool { return n.Impairment != Impairment{} }
 
-// HasUplinkDelay reports whether an impairment at either end inflates the round trips to site.
-func (o *Overlay) HasUplinkDelay(site *Site) bool {
-	return o.local.GetImpairment().UplinkDelay > 0 || site != nil && site.GetImpairment().UplinkDelay > 0
+// HasUplinkDelay reports whether an impairment at either end inflates the round trips to node.
+func (o *Overlay) HasUplinkDelay(node *wire.Node) bool {
+	hasDelay := func(node *wire.Node) bool {
+		site := o.sites.byName[node.Site]
+		return site != nil && site.hasImpairedNode && max(o.GetHealth(node).Impairment.UplinkDelay, site.GetImpairment().UplinkDelay) > 0
+	}
+	return hasDelay(o.env.Self) || hasDelay(node)
 }

@@ -7,12 +7,12 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 )
 
-// HandleRTT records an RTT sample of a link, and reports whether it is late. It ignores a late sample that
-// an impairment explains, because an idle link would keep that RTT long after the impairment has ended.
-func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) (isLate bool) {
+// HandleRTT records an RTT sample of a link, and returns its excess over the usual RTT if it is late, or 0. It ignores a
+// late sample that an impairment explains, because an idle link would keep that RTT long after the impairment has ended.
+func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) (excess time.Duration) {
 	name := peer.Node().Site
 	if name == o.local.name {
-		return false
+		return 0
 	}
 	filter := o.filters[name]
 	if filter == nil {
@@ -20,13 +20,14 @@ func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) (isLate bool)
 		o.filters[name] = filter
 	}
 	previous, wasMeasured := filter.RTT()
-	isLate = wasMeasured && IsLate(sample, previous)
-	if isLate && o.HasUplinkDelay(o.sites.byName[name]) {
-		return true
+	if wasMeasured && IsLate(sample, previous) {
+		if excess = sample - previous; o.HasUplinkDelay(peer.Node()) {
+			return 0
+		}
 	}
 	filter.Add(o.env.Clock.Now(), sample)
 	if current, _ := filter.RTT(); wasMeasured && (current-previous).Abs() <= previous/50 {
-		return isLate
+		return excess
 	}
 	if site := o.sites.byName[name]; site != nil {
 		site.filter = filter
@@ -36,7 +37,7 @@ func (o *Overlay) HandleRTT(peer *link.Peer, sample time.Duration) (isLate bool)
 			o.table.scheduleRebuild()
 		}
 	}
-	return isLate
+	return excess
 }
 
 // observeSite feeds the site's coordinate and measured RTT to the estimator.
@@ -61,7 +62,7 @@ func (o *Overlay) HandleHealthChange(peer *link.Peer) {
 		return
 	}
 	if node := site.FindNode(peer.Node().Name); node != nil {
-		node.peer = peer
+		node.attachPeer(peer)
 	}
 	if peer.IsSuspected() && site != o.local && !o.links.ShouldDeferDials() {
 		o.upkeep.probeSite(site, peer)

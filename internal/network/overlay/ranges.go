@@ -18,16 +18,19 @@ func (s *Site) selectNode(position uint64, accept func(*Node) bool) *Node {
 	return nil
 }
 
-// RangePeer returns the site's node for position, or the next one if it is suspected. It returns
-// nil if all are.
+// RangePeer returns the site's node for position, or the next one if it is suspected or cannot serve. It returns
+// nil if all are suspected.
 func (o *Overlay) RangePeer(site *Site, position uint64) *link.Peer {
+	if node := site.selectNode(position, (*Node).isServing); node != nil {
+		return o.getPeer(node)
+	}
 	return o.getPeer(site.selectNode(position, func(node *Node) bool { return !node.isSuspected() }))
 }
 
 // RouterPeer returns the node that routes position for the local site. It avoids one that is still
 // recovering from a restart, which has neither routes nor connections yet.
 func (o *Overlay) RouterPeer(position uint64) *link.Peer {
-	isReady := func(node *Node) bool { return !node.isSuspected() && !o.getPeer(node).IsRecovering() }
+	isReady := func(node *Node) bool { return node.isServing() && !o.getPeer(node).IsRecovering() }
 	if node := o.local.selectNode(position, isReady); node != nil {
 		return o.getPeer(node)
 	}
@@ -36,9 +39,12 @@ func (o *Overlay) RouterPeer(position uint64) *link.Peer {
 
 // SuccessorPeer returns the node of the local site that has position without this node, or nil.
 func (o *Overlay) SuccessorPeer(position uint64) *link.Peer {
-	return o.getPeer(o.local.selectNode(position, func(node *Node) bool {
-		return !node.isSuspected() && node.Node.Name != o.env.Self.Name
-	}))
+	return o.getPeer(o.local.selectNode(position, func(node *Node) bool { return node.isServing() && node != o.self }))
+}
+
+// IsSiteIsolated reports that neither this node nor another one of its site that it reaches has links to other sites.
+func (o *Overlay) IsSiteIsolated() bool {
+	return o.links.IsIsolated() && o.SuccessorPeer(0) == nil
 }
 
 // CounterpartPeer is RangePeer for the middle of this node's own range.
@@ -57,7 +63,7 @@ func (o *Overlay) getPeer(node *Node) *link.Peer {
 		return nil
 	}
 	if node.peer == nil {
-		node.peer = o.links.GetPeer(node.Node)
+		node.attachPeer(o.links.GetPeer(node.Node))
 		// The descriptor may be newer than the cluster state, which arrives only over links that work.
 		node.peer.NoteAddress(node.Node.Address)
 	}

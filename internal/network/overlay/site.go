@@ -26,6 +26,14 @@ type Node struct {
 
 func (n *Node) isSuspected() bool { return n.peer != nil && n.peer.IsSuspected() }
 
+func (n *Node) isServing() bool { return !n.isSuspected() && n.CanServe() }
+
+// attachPeer gives the packages that know only links the node's health.
+func (n *Node) attachPeer(peer *link.Peer) {
+	n.peer = peer
+	peer.SetAvoided(!n.CanServe())
+}
+
 func (n *Node) isConnected() bool { return n.peer != nil && n.peer.IsConnected() && !n.isSuspected() }
 
 func (n *Node) isStopping() bool { return n.peer != nil && n.peer.IsStopping() }
@@ -97,6 +105,14 @@ func (s *Site) FindNode(name string) *Node {
 // IsLive reports whether the site has a node that is not suspected.
 func (s *Site) IsLive() bool {
 	return slices.ContainsFunc(s.nodes, func(node *Node) bool { return !node.isSuspected() })
+}
+
+// GetMeasuredRTT returns the RTT from this node to the site, or false before the first sample.
+func (s *Site) GetMeasuredRTT() (time.Duration, bool) {
+	if s.filter == nil {
+		return 0, false
+	}
+	return s.filter.RTT()
 }
 
 func (s *Site) isMeasured() bool { return s.filter != nil }

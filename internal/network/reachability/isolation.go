@@ -16,13 +16,19 @@ type isolationCheck struct {
 	startedEarly bool
 }
 
+// MayBeIsolated reports that peers in several other failure domains were probed, and all are overdue.
+func (t *Tracker) MayBeIsolated() bool {
+	sample := t.isolation.sample
+	return len(sample) > 1 && !slices.ContainsFunc(sample, func(peer *Monitor) bool { return !peer.IsOverdue() })
+}
+
 // IsIsolated reports that peers in several other failure domains were probed, all are silent,
 // and no node outside this failure domain has answered since.
 func (t *Tracker) IsIsolated() bool {
-	sample := t.isolation.sample
-	if len(sample) < 2 || slices.ContainsFunc(sample, func(peer *Monitor) bool { return !peer.IsOverdue() }) {
+	if !t.MayBeIsolated() {
 		return false
 	}
+	sample := t.isolation.sample
 	if !t.isolation.startedEarly {
 		sample = sample[1:]
 	}

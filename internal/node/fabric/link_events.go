@@ -63,7 +63,11 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 	case *wire.Message_Reservation:
 		w.migrator.HandleOffer(from, message)
 	case *wire.Message_Survey:
-		w.placer.HandleSurvey(from, message)
+		if body.Survey.HealthCheck != nil {
+			w.placer.Impairments.HandleCheck(from, message)
+		} else {
+			w.placer.HandleSurvey(from, message)
+		}
 	case *wire.Message_ContentChunk:
 		w.sessions.Cache().HandleChunk(from, message)
 	case *wire.Message_Routed, *wire.Message_Overlay:
@@ -109,11 +113,15 @@ func (w wiring) HandleHealthChange(peer *link.Peer) {
 	w.placer.Impairments.HandleHealthChange()
 	w.router.HandleHealthChange(peer)
 	// Being overdue is frequent and cheap to report, and concerns none of the packages below.
-	health := peerHealth{isSuspected: peer.IsSuspected(), isUnavailable: !peer.IsAvailable()}
-	if w.health[peer] == health {
+	previous := w.health[peer]
+	health := peerHealth{isSuspected: peer.IsSuspected(), isUnavailable: !peer.IsAvailable(), isAvoided: peer.IsAvoided()}
+	if previous == health {
 		return
 	}
 	w.health[peer] = health
+	if health.isAvoided && !previous.isAvoided && peer.Node().Site == w.env.Self.Site {
+		w.handOverRange(peer)
+	}
 	w.engine.HandleHealthChange(peer)
 	w.recovery.HandleHealthChange(peer)
 	w.repairer.HandleHealthChange(peer)
@@ -123,7 +131,15 @@ func (w wiring) HandleHealthChange(peer *link.Peer) {
 }
 
 type peerHealth struct {
-	isSuspected, isUnavailable bool
+	isSuspected, isUnavailable, isAvoided bool
+}
+
+// handOverRange follows a fault of a node of this site, which may be this one.
+func (w wiring) handOverRange(peer *link.Peer) {
+	if peer.IsSelf() {
+		w.sessions.HandOverRoutes()
+	}
+	w.sessions.LeaveRouter(peer)
 }
 
 // HandleRestart implements link.Handler.
@@ -145,8 +161,11 @@ func (w wiring) HandlePiggyback(from *link.Peer, piggyback *wire.Piggyback) {
 
 // HandleRTT implements link.Handler.
 func (w wiring) HandleRTT(peer *link.Peer, sample time.Duration) {
-	w.placer.Impairments.HandleRoundTrip(w.overlay.HandleRTT(peer, sample))
+	w.placer.Impairments.HandleRoundTrip(peer, sample, w.overlay.HandleRTT(peer, sample))
 }
+
+// HandlePartition implements part of routing.Handler.
+func (w wiring) HandlePartition(record *wire.Record) { w.placer.Impairments.HandlePartition(record) }
 
 // HandleTopologyChange implements overlay.Handler.
 func (w wiring) HandleTopologyChange() {

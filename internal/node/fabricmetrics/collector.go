@@ -26,7 +26,8 @@ type snapshot struct {
 	links   link.Statistics
 	overlay overlay.Statistics
 
-	isIsolated, isDiskStalled, isDraining, isFull bool
+	health                            overlay.Health
+	isDiskStalled, isDraining, isFull bool
 }
 
 type health struct {
@@ -90,7 +91,7 @@ func (c Collector) readMetrics() (list metricList) {
 func takeSnapshot(f *fabric.Fabric) snapshot {
 	return snapshot{
 		Statistics: f.Statistics(), links: f.Links().Statistics(), overlay: f.Overlay().Statistics(),
-		isIsolated: f.Links().IsIsolated(), isDiskStalled: f.Links().IsDiskStalled(),
+		health: f.Overlay().LocalNode().Health, isDiskStalled: f.Links().IsDiskStalled(),
 		isDraining: f.Overlay().LocalNode().Draining, isFull: f.Overlay().LocalNode().Full,
 	}
 }

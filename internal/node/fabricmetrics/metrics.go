@@ -4,6 +4,8 @@ import (
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 type metricList []prometheus.Metric
@@ -70,6 +72,7 @@ func (l *metricList) addReplicationMetrics(s snapshot) {
 	l.addCounter("failovers_total", s.Failovers, "Splits that this node took over without a move.")
 	l.addCounter("repairs_total", s.Repairs, "Replacements of replicas that this node completed as the owner.")
 	l.addFlag("disk_stalled", s.isDiskStalled, "1 while a sync is overdue.")
+	l.addFlag("bypassed", s.health.IsBypassed, "1 while the other nodes of the site serve in place of this one, whose network or disk is slow or unstable.")
 	l.addFlag("draining", s.isDraining, "1 while an operator drains the node.")
 	l.addFlag("full", s.isFull, "1 while the node refuses new replicas for lack of capacity.")
 }
@@ -122,5 +125,5 @@ func (l *metricList) addLinkMetrics(s snapshot) {
 	l.addCounter("inter_site_sent_bytes_total", s.links.InterSiteBytes, "Bytes of frames sent to other sites.")
 	l.addCounter("maintenance_sent_bytes_total", s.links.MaintenanceBytes,
 		"Bytes sent to other sites that no request, move or repair caused.")
-	l.addFlag("isolated", s.isIsolated, "1 while the node reaches no other failure domain.")
+	l.addFlag("isolated", s.health.Fault == overlay.FaultIsolated, "1 while the node reaches no other failure domain.")
 }

@@ -1,45 +1,49 @@
-// Package impairment finds out when a node's own uplink or disk is much slower than usual, and publishes
-// that in the node's descriptor.
+// Package impairment determines the overlay.Health of a node, and publishes it.
 //
-// Placement then charges the delay to that one node, and the RTTs between sites keep their usual values.
+// The node compares its round trips and syncs with those of three nearby sites, its witnesses. If it is much slower,
+// or reaches no other site, it asks the other nodes of its site, its siblings. A fault that a sibling does not have is
+// the node's own, and the node is bypassed. Otherwise placement charges the delay to the site.
+//
 // An impairment is published until it has been absent for a hold period, so one that flaps looks constant.
 package impairment
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 const (
-	// A round syncs the disk and pings the nearest sites of witnessCount other failure domains. Rounds
-	// run only while there is a sign of a delay.
-	roundInterval = 500 * time.Millisecond
-	witnessCount  = 3
-	pingTimeout   = 2 * time.Second
-	// A delay is published once confirmingRoundCount rounds in a row have shown it.
-	confirmingRoundCount = 3
-	// A fault that returns after its hold period, but within maxRelapsePause, is then held for twice that pause.
-	minHoldPeriod   = 40 * time.Second
-	maxRelapsePause = 5 * time.Minute
+	// Rounds run only while there is a sign of a fault. They are half as frequent once an impairment has been
+	// published for windowDuration.
+	roundInterval  = 250 * time.Millisecond
+	windowDuration = windowRoundCount * roundInterval
+	// quietPeriod follows rounds that have found nothing, so that one slow peer causes few.
+	quietPeriod = 3 * roundInterval
+	// A node asks its siblings once suspiciousRoundCount recent rounds have shown a delay. It tells them that it is
+	// healthy if fewer have, after healthyRoundCount conclusive rounds in a row without one.
+	suspiciousRoundCount = 2
+	healthyRoundCount    = 3
 
 	// A sync is slow above minSyncDelay plus witnessSyncFactor times that of the slowest healthy witness.
 	// If the neighbours are slow too, moves would only add to their load.
 	minSyncDelay      = 20 * time.Millisecond
 	witnessSyncFactor = 4
-	// Above maxLoopDelay, a round would measure the node's event loop.
-	maxLoopDelay = 5 * time.Millisecond
+	// A node that is short of CPU measures its own stalls, which are many times its mean delay. So a delay counts
+	// only above loopDelayFactor times that mean.
+	loopDelayFactor = 20
 
 	// A node is unstable if an isolation starts within flapPeriod of the end of the previous one.
 	flapPeriod = 2 * time.Minute
-	// An uplink delay that has lasted for permanentPeriod is a new path. The RTTs then have
+	// siteFaultPeriod is how long a node that is not bypassed reports a fault after its last symptom.
+	siteFaultPeriod = 10 * time.Second
+	// An uplink delay of the whole site that has lasted for permanentPeriod is a new path. The RTTs then have
 	// adaptationPeriod to follow it.
 	permanentPeriod  = 10 * time.Minute
 	adaptationPeriod = 15 * time.Second
@@ -48,82 +52,62 @@ const (
 // probeKey never has a value. Its deletion gives a sync something to write.
 var probeKey = disk.TableNode.Key("sync-probe")
 
-// hold is the time for which a node's impairments are published after a symptom.
-type hold struct{ period, symptomAt time.Duration }
-
-// recordSymptom returns when a hold that starts now ends.
-func (h *hold) recordSymptom(now time.Duration) time.Duration {
-	switch pause := now - h.symptomAt; {
-	case pause < h.period:
-	case h.period > 0 && pause <= maxRelapsePause:
-		h.period = 2 * pause
-	default:
-		h.period = minHoldPeriod
-	}
-	h.symptomAt = now
-	return now + h.period
-}
-
-// symptom is one kind of delay.
-type symptom struct {
-	// recent holds the delay of the last rounds, or 0 for those that showed none.
-	recent [confirmingRoundCount]time.Duration
-	// delay is published until heldUntil. presentSince is when the current run of delayed rounds began.
-	delay, heldUntil, presentSince time.Duration
-}
-
-func (s *symptom) isPresent() bool { return s.recent[0] > 0 }
-
-func (s *symptom) recordRound(delay, now time.Duration, held *hold) {
-	if !s.isPresent() {
-		s.presentSince = now
-	}
-	copy(s.recent[1:], s.recent[:])
-	s.recent[0] = delay
-	// Each change spreads through the cluster, so a similar delay only extends the published one.
-	switch confirmed := slices.Min(s.recent[:]); {
-	case confirmed == 0 && now >= s.heldUntil:
-		s.delay = 0
-	case confirmed > s.delay*3/2 || now >= s.heldUntil:
-		s.delay, s.heldUntil = confirmed, held.recordSymptom(now)
-	case confirmed > s.delay/2:
-		s.heldUntil = held.recordSymptom(now)
-	case confirmed > 0:
-		// A smaller delay does not extend the published one, but it is no pause of the fault either.
-		held.recordSymptom(now)
-	}
-}
-
-// Monitor watches the uplink and the disk of one node.
+// Monitor watches the network and the disk of one node.
 type Monitor struct {
-	env     *host.Environment
-	links   *link.Manager
-	overlay *overlay.Overlay
-	timer   *host.Timer
+	env       *host.Environment
+	links     *link.Manager
+	overlay   *overlay.Overlay
+	witnesses witnessSet
+	siblings  siblingSet
+	// timer ends the present round, and is pending while rounds run. They continue at least until measuresUntil.
+	timer         *host.Timer
+	measuresUntil time.Duration
+	// No delay starts the rounds again before quietUntil.
+	quietUntil time.Duration
 
 	uplink, sync symptom
 	hold         hold
-	// roundStartedAt is that of the last round, whose pings are in flight while isPinging is set.
-	roundStartedAt time.Duration
-	isPinging      bool
-	// hasStalled is set if the disk has stalled since the last round.
-	hasStalled                             bool
-	isIsolated                             bool
+	// normalRoundCount counts the last conclusive rounds in a row that showed no symptom.
+	normalRoundCount int
+	// silentRoundCount counts the last rounds in a row that were not conclusive.
+	silentRoundCount int
+	// maxSyncDuration is the longest that the present round has seen.
+	maxSyncDuration time.Duration
+	// hasStalled is set from a stall of the disk until a round has compared it with the witnesses.
+	hasStalled bool
+	isIsolated bool
+	// hasJoined is set once the node has compared its first RTTs with those of its siblings.
+	hasJoined bool
+	// silentUntil is windowDuration after all probed peers were last overdue.
+	silentUntil                            time.Duration
 	flapDeadline, unstableUntil, adaptedAt time.Duration
+	// confirmedAt is the time of the last confirmed symptom, and impairedAt when the published impairment began.
+	confirmedAt, impairedAt time.Duration
 }
 
 // NewMonitor returns the monitor of a healthy node.
 func NewMonitor(env *host.Environment, links *link.Manager, ring *overlay.Overlay) *Monitor {
-	m := &Monitor{env: env, links: links, overlay: ring}
-	m.timer = env.Clock.NewTimer(m.startRound)
+	m := &Monitor{env: env, links: links, overlay: ring, witnesses: witnessSet{env: env, overlay: ring}}
+	m.siblings = siblingSet{env: env, links: links, overlay: ring, pendingCounts: map[*link.Peer]int{}, rtts: map[string]siblingRTT{}}
+	m.timer = env.Clock.NewTimer(m.finishRound)
 	return m
 }
 
-// HandleRoundTrip notes that a link has measured a round trip, and whether that was unusually long.
-func (m *Monitor) HandleRoundTrip(isLate bool) {
-	if isLate || m.env.Disk.SyncDuration() > minSyncDelay {
-		m.scheduleRound()
+// HandleRoundTrip takes a sample of the RTT to peer. excess is the result of overlay.HandleRTT.
+func (m *Monitor) HandleRoundTrip(peer *link.Peer, sample, excess time.Duration) {
+	m.witnesses.recordRoundTrip(peer, sample)
+	if peer.Node().Site == m.env.Self.Site && !m.hasJoined && m.overlay.IsJoined() {
+		m.hasJoined = true
+		m.measureFor(sample + healthyRoundCount*roundInterval)
 	}
+	syncDuration := m.GetSyncDuration()
+	if peer.IsBusy() {
+		excess = 0
+	}
+	if excess = max(excess, syncDuration-minSyncDelay); excess > 0 && m.env.Clock.Now() >= m.quietUntil && excess > m.getMargin() {
+		m.measureFor(0)
+	}
+	m.maxSyncDuration = max(m.maxSyncDuration, syncDuration)
 }
 
 // HandleHealthChange notes that the health of a peer, or of this node, has changed.
@@ -132,79 +116,54 @@ func (m *Monitor) HandleHealthChange() {
 	switch {
 	case isIsolated == m.isIsolated:
 	case isIsolated && now < m.flapDeadline, !isIsolated && m.overlay.LocalNode().Impairment.IsUnstable:
-		m.unstableUntil = m.hold.recordSymptom(now)
-		m.scheduleRound()
+		m.markUnstable()
 	}
 	if m.isIsolated && !isIsolated {
 		m.flapDeadline = now + flapPeriod
 	}
 	m.isIsolated = isIsolated
-	if m.links.IsDiskStalled() && !m.hasStalled {
-		// The peers must know before the stall ends, when they would return the node's documents.
-		m.hasStalled = true
-		m.timer.RunWithin(0)
+	if m.links.MayBeIsolated() && now >= m.silentUntil {
+		// If the whole site is isolated, its clients can leave only once the siblings have found that too.
+		m.silentUntil = now + windowDuration
+		m.siblings.sendChecks(true)
 	}
-}
-
-func (m *Monitor) scheduleRound() {
-	m.timer.RunWithin(max(0, m.roundStartedAt+roundInterval-m.env.Clock.Now()))
-}
-
-func (m *Monitor) listWitnesses() (witnesses []*overlay.Site) {
-	domains := []string{m.env.Self.FailureDomain}
-	for _, site := range m.overlay.NearestSites() {
-		if len(witnesses) < witnessCount && site.IsLive() && !slices.Contains(domains, site.FailureDomain()) {
-			witnesses, domains = append(witnesses, site), append(domains, site.FailureDomain())
-		}
+	if m.hasStalled = m.hasStalled || m.links.IsDiskStalled(); m.hasStalled || now < m.silentUntil {
+		m.measureFor(0)
 	}
-	return witnesses
+	m.publishHealth()
 }
 
-func (m *Monitor) startRound() {
-	if m.isPinging {
+// HandlePartition notes that other sites reach a quorum of record, which this node does not.
+func (m *Monitor) HandlePartition(record *wire.Record) {
+	if len(m.overlay.LocalSite().Nodes()) == 1 {
 		return
 	}
-	clock, witnesses := m.env.Clock, m.listWitnesses()
-	m.isPinging, m.roundStartedAt = true, clock.Now()
-	if m.isLoopDelayed() {
-		witnesses = nil
-	} else if m.env.Disk.StallDuration() == 0 && (m.sync.delay > 0 || m.env.Disk.SyncDuration() > minSyncDelay || clock.Now() < m.unstableUntil) {
-		// A node whose replicas have left has no other syncs.
-		m.env.Disk.Delete(probeKey)
-		m.env.Disk.AfterSync(func() {})
+	names, _ := m.links.ListOverdueVoters(record)
+	for _, name := range names {
+		m.siblings.lostLinks.addPeer(m.links.FindPeer(name), m.env.Clock.Now())
 	}
-	result := round{uplinkDelay: math.MaxInt64}
-	host.RunForEach(witnesses, func(site *overlay.Site, finish func()) {
-		usualRTT, ping := m.overlay.EstimateRTT(m.overlay.LocalSite(), site), &wire.Message{Body: &wire.Message_Survey{Survey: &wire.Survey{}}}
-		m.overlay.CounterpartPeer(site).Call(ping, pingTimeout, func(reply *wire.Message, err error) {
-			if err == nil {
-				result.recordAnswer(site, usualRTT, clock.Now()-m.roundStartedAt, reply.GetSurveyResult())
+	m.measureFor(0)
+}
+
+// HandleCheck answers a Survey that has a HealthCheck.
+func (m *Monitor) HandleCheck(from *link.Peer, message *wire.Message) {
+	check, result := message.GetSurvey().HealthCheck, &wire.SurveyResult{SyncMicroseconds: uint32(m.GetSyncDuration().Microseconds())}
+	result.ReachesLostNode = probeForSibling(m.links, check.LostNodes)
+	if check.MeasuresSync {
+		m.startSync()
+	}
+	if check.MeasuresHealth {
+		m.measureFor(windowDuration)
+	}
+	if own := m.overlay.LocalNode(); from.Node().Site == m.env.Self.Site && own.Fault == overlay.FaultNone && own.Impairment == (overlay.Impairment{}) {
+		result.IsHealthy = m.normalRoundCount >= healthyRoundCount && !m.hasSymptoms()
+		for _, site := range m.witnesses.listSites() {
+			if rtt, isMeasured := site.GetMeasuredRTT(); isMeasured {
+				result.Sites = append(result.Sites, &wire.SiteRTT{Site: site.Name(), Microseconds: uint32(rtt.Microseconds())})
 			}
-			finish()
-		})
-	}, func() { m.finishRound(result) })
-}
-
-func (m *Monitor) isLoopDelayed() bool {
-	return m.env.Admission.GetDelay(admission.Edit) > maxLoopDelay
-}
-
-// round holds the answers of the witnesses.
-type round struct {
-	answerCount int
-	// uplinkDelay is the delay that all answers have in common.
-	uplinkDelay, witnessSyncDuration time.Duration
-}
-
-func (r *round) recordAnswer(witness *overlay.Site, usualRTT, rtt time.Duration, answer *wire.SurveyResult) {
-	r.answerCount++
-	r.uplinkDelay = min(r.uplinkDelay, rtt-usualRTT)
-	if !overlay.IsLate(rtt, usualRTT) {
-		r.uplinkDelay = 0
+		}
 	}
-	if witness.GetImpairment().SyncDelay == 0 {
-		r.witnessSyncDuration = max(r.witnessSyncDuration, time.Duration(answer.GetSyncMicroseconds())*time.Microsecond)
-	}
+	from.Reply(message, &wire.Message{Body: &wire.Message_SurveyResult{SurveyResult: result}})
 }
 
 // GetSyncDuration returns how long this node's syncs take at present.
@@ -212,35 +171,143 @@ func (m *Monitor) GetSyncDuration() time.Duration {
 	return min(max(m.env.Disk.SyncDuration(), m.env.Disk.StallDuration()), time.Second)
 }
 
-func (m *Monitor) finishRound(result round) {
-	now, syncDelay := m.env.Clock.Now(), m.GetSyncDuration()
-	// One witness cannot tell which end of its link is slow.
-	isConclusive := result.answerCount > 1 && !m.isLoopDelayed()
-	if !isConclusive || syncDelay <= minSyncDelay+witnessSyncFactor*result.witnessSyncDuration {
-		syncDelay = 0
-	} else if m.hasStalled {
-		m.unstableUntil = m.hold.recordSymptom(now)
+func (m *Monitor) markUnstable() {
+	m.confirmedAt = m.env.Clock.Now()
+	m.unstableUntil = m.hold.recordSymptom(m.confirmedAt)
+}
+
+func (m *Monitor) hasSymptoms() bool {
+	return max(m.uplink.countRounds(), m.sync.countRounds()) >= suspiciousRoundCount || m.hasStalled ||
+		m.env.Clock.Now() < m.silentUntil || len(m.siblings.lostLinks.peers) > 0
+}
+
+// measureFor starts a round unless one is running, and makes the rounds continue for at least duration.
+func (m *Monitor) measureFor(duration time.Duration) {
+	m.measuresUntil = max(m.measuresUntil, m.env.Clock.Now()+duration)
+	if !m.timer.IsPending() {
+		m.startRound()
 	}
-	if m.uplink.isPresent() && now-m.uplink.presentSince >= permanentPeriod {
+}
+
+// startSync measures the disk of a node that has no other syncs, such as one whose replicas have left.
+func (m *Monitor) startSync() {
+	if m.env.Disk.StallDuration() == 0 {
+		m.env.Disk.Delete(probeKey)
+		m.env.Disk.AfterSync(func() {})
+	}
+}
+
+func (m *Monitor) startRound() {
+	now, own := m.env.Clock.Now(), m.overlay.LocalNode().Health
+	interval := roundInterval
+	if own.Impairment != (overlay.Impairment{}) && now-m.impairedAt > windowDuration {
+		interval *= 2
+	}
+	m.timer.Reset(interval)
+	m.witnesses.clearRoundTrips()
+	m.maxSyncDuration = 0
+	if m.env.Admission.GetDelay(admission.Edit) >= timeouts.BusyDelay && !m.links.MayBeIsolated() {
+		return // The checks would only add to the load (I10).
+	}
+	isSyncSlow := m.GetSyncDuration() > minSyncDelay
+	if isSyncSlow || m.sync.delay > 0 || m.sync.countRounds() > 0 || now < max(m.unstableUntil, m.measuresUntil) {
+		m.startSync()
+	}
+	m.witnesses.sendChecks(&wire.HealthCheck{MeasuresSync: isSyncSlow})
+	m.siblings.sendChecks(m.hasSymptoms() && !own.IsBypassed)
+}
+
+func (m *Monitor) getMargin() time.Duration {
+	return loopDelayFactor * m.env.Admission.GetDelay(admission.Edit)
+}
+
+func (m *Monitor) finishRound() {
+	now, own := m.env.Clock.Now(), m.overlay.LocalNode().Health
+	if m.links.MayBeIsolated() {
+		// A complete isolation has its own rule, which has no hold period the first time.
+		m.silentUntil, m.siblings.lostLinks = now+windowDuration, lostLinks{}
+	}
+	if !own.IsBypassed && m.uplink.delay > 0 && m.uplink.countRounds() == windowRoundCount && now-m.uplink.publishedAt >= permanentPeriod {
 		m.uplink, m.adaptedAt = symptom{}, now+adaptationPeriod
 	}
-	if !isConclusive || now < m.adaptedAt {
-		result.uplinkDelay = 0
+	uplinkDelay, isConclusive := m.witnesses.computeUplinkDelay(m.siblings.getUsualRTT, m.getMargin())
+	if now < m.adaptedAt {
+		uplinkDelay = 0
 	}
-	m.uplink.recordRound(result.uplinkDelay, now, &m.hold)
-	m.sync.recordRound(syncDelay, now, &m.hold)
-	m.isPinging, m.hasStalled = false, m.links.IsDiskStalled()
+	syncDelay := m.computeSyncDelay()
+	if uplinkDelay > 0 || syncDelay > 0 {
+		m.normalRoundCount = 0
+	} else if isConclusive {
+		m.normalRoundCount++
+	}
+	// A long delay has also caused the silence of the rounds before its answers.
+	m.uplink.reviseRounds(min(m.silentRoundCount, int(uplinkDelay/roundInterval), maxRevisedRoundCount), uplinkDelay)
+	if m.silentRoundCount++; isConclusive {
+		m.silentRoundCount = 0
+	}
+	if m.uplink.recordRound(uplinkDelay, now, &m.hold) {
+		m.confirmedAt = now
+	}
+	if m.sync.recordRound(syncDelay, now, &m.hold) {
+		m.confirmedAt = now
+	}
+	if m.siblings.lostLinks.finishRound(now) {
+		m.markUnstable()
+	}
+	m.publishHealth()
+	if own = m.overlay.LocalNode().Health; own.Impairment != (overlay.Impairment{}) || m.uplink.countRounds()+m.sync.countRounds() > 0 ||
+		m.hasSymptoms() || now < max(m.measuresUntil, m.adaptedAt) {
+		m.startRound()
+	} else {
+		m.normalRoundCount, m.silentRoundCount, m.quietUntil = 0, 0, now+quietPeriod
+	}
+}
 
-	previous := m.overlay.LocalNode().Impairment
-	current := overlay.Impairment{
+// computeSyncDelay returns the duration of the node's syncs if they are slow, or 0. It marks a node unstable whose disk alone has stalled.
+func (m *Monitor) computeSyncDelay() time.Duration {
+	duration := max(m.maxSyncDuration, m.GetSyncDuration())
+	witnessDuration, isKnown := m.witnesses.getSyncDuration()
+	isSlow := isKnown && duration > minSyncDelay+witnessSyncFactor*witnessDuration+m.getMargin()
+	if isSlow && m.hasStalled {
+		m.markUnstable()
+	}
+	m.hasStalled = m.links.IsDiskStalled()
+	if !isSlow {
+		return 0
+	}
+	return duration
+}
+
+func (m *Monitor) publishHealth() {
+	now, previous := m.env.Clock.Now(), m.overlay.LocalNode().Health
+	current := overlay.Health{DiskSpace: previous.DiskSpace, Impairment: overlay.Impairment{
 		UplinkDelay: m.uplink.delay.Round(time.Millisecond), SyncDelay: m.sync.delay.Round(time.Millisecond),
-		IsUnstable: now < m.unstableUntil || m.isIsolated && previous.IsUnstable,
+		IsUnstable: now < m.unstableUntil || m.isIsolated && previous.Impairment.IsUnstable,
+	}}
+	isImpaired := current.Impairment != overlay.Impairment{}
+	// Only a sibling that is healthy during the symptom shows that the site does not share it.
+	hasOwnSymptom := (m.isIsolated || now-m.confirmedAt <= windowDuration/2) && m.siblings.hasHealthySibling()
+	current.IsBypassed = isImpaired && (previous.IsBypassed || hasOwnSymptom)
+	switch {
+	case m.isIsolated:
+		current.Fault = overlay.FaultIsolated
+	case m.links.IsDiskStalled():
+		current.Fault = overlay.FaultDiskStalled
+	case !isImpaired || !current.IsBypassed && now-m.confirmedAt > siteFaultPeriod:
+	case current.Impairment.UplinkDelay > 0:
+		current.Fault = overlay.FaultSlowNetwork
+	case current.Impairment.SyncDelay > 0:
+		current.Fault = overlay.FaultSlowDisk
+	default:
+		current.Fault = overlay.FaultUnstable
 	}
-	if current != previous {
-		m.env.Logger.Warn("impairment changed", "uplink_delay", current.UplinkDelay, "sync_delay", current.SyncDelay, "unstable", current.IsUnstable)
-		m.overlay.SetImpairment(current)
+	if current == previous {
+		return
 	}
-	if current != (overlay.Impairment{}) || m.uplink.isPresent() || m.sync.isPresent() || now < m.adaptedAt {
-		m.scheduleRound()
+	if previous.Impairment == (overlay.Impairment{}) {
+		m.impairedAt = now
 	}
+	m.env.Logger.Warn("health changed", "fault", current.Fault, "bypassed", current.IsBypassed,
+		"uplink_delay", current.Impairment.UplinkDelay, "sync_delay", current.Impairment.SyncDelay, "unstable", current.Impairment.IsUnstable)
+	m.overlay.SetHealth(current)
 }

@@ -90,7 +90,8 @@ func (a *arrival) mayForward(replica *replication.Replica, record *wire.Record) 
 	}
 	version, followed := location.VersionOf(record), a.getFollowedVersion()
 	if version == followed {
-		return replica != nil && !a.request.Relayed
+		// An avoided owner does not reopen its group.
+		return replica != nil && !a.request.Relayed && (!owner.IsAvoided() || replica.HasLiveLeader())
 	}
 	return version.IsAfter(followed) && !a.cameThrough(location.Owner(record).Site)
 }

@@ -85,6 +85,7 @@ func (t *route) checkQuorum() {
 	if state == reachability.QuorumIsolated {
 		t.failAsIsolated("site %q reaches no other site")
 	} else if state == reachability.QuorumPartitioned && !location.IsShardKey(t.key) {
+		router.handler.HandlePartition(t.record)
 		t.failAsIsolated("site %q cannot reach the document's replicas, but other sites can")
 	}
 }

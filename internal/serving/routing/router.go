@@ -50,6 +50,8 @@ type Handler interface {
 	ResolveLoss(key string, known, registered *wire.Record, replacer *wire.Request, done func(*wire.Record, *wire.Error))
 	// DescribeBlockedRecovery returns the error that names what the recovery of key's group waits for, or nil.
 	DescribeBlockedRecovery(key string) *wire.Error
+	// HandlePartition reports that other sites reach a quorum of record, which this node does not.
+	HandlePartition(record *wire.Record)
 	// HandleRoute reports a newer record of a key that this node routes to.
 	HandleRoute(key string, record *wire.Record)
 }

@@ -30,12 +30,10 @@ func (t *route) chooseTarget() *link.Peer {
 		return nil
 	}
 	links, avoided := t.router.links, t.failures.avoided
-	if owner := links.GetPeer(location.FindExpectedOwner(t.record)); t.failures.stage < stageVoters && !owner.IsSuspected() && avoided == nil {
+	if owner := links.GetPeer(location.FindExpectedOwner(t.record)); t.failures.stage < stageVoters && !owner.IsSuspected() && !owner.IsAvoided() && avoided == nil {
 		return owner
 	}
-	reachable := slices.DeleteFunc(location.RankMembers(t.record), func(member *wire.Member) bool {
-		return links.GetPeer(member.Node).IsSuspected()
-	})
+	reachable := t.listTargets()
 	if len(reachable) == 0 {
 		return nil
 	}
@@ -44,4 +42,16 @@ func (t *route) chooseTarget() *link.Peer {
 		index = 1 + slices.IndexFunc(reachable, func(member *wire.Member) bool { return member.Node.Name == avoided.Node().Name })
 	}
 	return links.GetPeer(reachable[index%len(reachable)].Node)
+}
+
+// listTargets returns the reachable voters in rank order. It omits those that are avoided if the others are a
+// quorum, because one of these then becomes the owner, unless that has already led to repeated failures.
+func (t *route) listTargets() []*wire.Member {
+	links := t.router.links
+	reachable := slices.DeleteFunc(location.RankMembers(t.record), func(member *wire.Member) bool { return links.GetPeer(member.Node).IsSuspected() })
+	serving := slices.DeleteFunc(slices.Clone(reachable), func(member *wire.Member) bool { return links.GetPeer(member.Node).IsAvoided() })
+	if len(serving) > location.CountVoters(t.record.Configuration)/2 && t.failures.stage < stageSearch {
+		return serving
+	}
+	return reachable
 }

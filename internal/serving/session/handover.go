@@ -29,6 +29,16 @@ func (m *Manager) HandleRestart(peer *link.Peer) {
 	}
 }
 
+// LeaveRouter moves this gateway's subscriptions from a bypassed node of its site to those that have taken its range.
+func (m *Manager) LeaveRouter(router *link.Peer) {
+	for _, key := range m.listRoutedKeys() {
+		if subscribed := m.feeds[feedID{key, wire.Tier_TIER_GATEWAY}]; subscribed != nil && subscribed.upstream == router && m.hasRouterFailedAlone(key, router) {
+			subscribed.setUpstream(nil)
+			subscribed.scheduleAttach()
+		}
+	}
+}
+
 // listRoutedKeys returns the sorted keys that this node subscribes to for its site or its clients.
 func (m *Manager) listRoutedKeys() (keys []string) {
 	for id := range m.feeds {

@@ -29,8 +29,9 @@ type fenceID struct {
 type submission struct {
 	manager *Manager
 	key     string
-	// request is the last attempt.
+	// request is the last attempt, which went to router.
 	request    *wire.Request
+	router     *link.Peer
 	done       func(*wire.Response, *link.Peer)
 	receivedAt time.Duration
 	// isRetry is set once an earlier attempt may have taken effect.
@@ -68,6 +69,7 @@ func (s submission) getRemainingTime() time.Duration {
 
 func (s submission) sendAttempt() {
 	m, request, peer := s.manager, s.request, s.manager.findRouterPeer(s.key)
+	s.router = peer
 	request.SetElapsed(m.env.Clock.Now() - s.receivedAt)
 	if request.GetAppend() != nil && peer.IsSelf() {
 		m.router.Submit(s.key, request, s.handleResponse)
@@ -82,7 +84,7 @@ func (s submission) sendAttempt() {
 			next.HasAbandonedAttempt, s.isRetry = true, true
 			s.retryAfter(siteRetryDelay, next, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q did not answer: %v", peer.Node().Name, err))
 		}
-	})
+	}).FailWhenAvoided()
 }
 
 func (s submission) handleResponse(response *wire.Response, responder *link.Peer) {
@@ -97,6 +99,12 @@ func (s submission) handleResponse(response *wire.Response, responder *link.Peer
 		// An abandoned snapshot or move that has raised the count is still valid under it.
 		next.HasAbandonedAttempt = s.isRepetition || s.request.GetAppend() == nil && (s.request.HasAbandonedAttempt || failure.FollowsEarlierAttempt)
 		s.retryAfter(0, next, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request timed out: %s", failure.Message))
+		return
+	}
+	if failure.GetCode() == wire.ErrorCode_ERROR_CODE_SITE_ISOLATED && s.manager.hasRouterFailedAlone(s.key, s.router) {
+		next := s.copyRequest()
+		next.HasAbandonedAttempt, s.isRetry = true, true
+		s.retryAfter(0, next, failure)
 		return
 	}
 	if s.isRetry {
@@ -150,4 +158,9 @@ func cacheNumber[Key comparable](cache map[Key]uint64, key Key, value uint64) {
 
 func (m *Manager) findRouterPeer(key string) *link.Peer {
 	return cmp.Or(m.overlay.RouterPeer(location.Position(key)), m.links.Self())
+}
+
+// hasRouterFailedAlone reports whether a node that can serve has taken key from router.
+func (m *Manager) hasRouterFailedAlone(key string, router *link.Peer) bool {
+	return router.IsAvoided() && !m.findRouterPeer(key).IsAvoided()
 }

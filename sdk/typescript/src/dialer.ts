@@ -34,5 +34,9 @@ export async function dialSite(
   signal.throwIfAborted();
   const url = ranking.selectUrl(site);
   if (!url) throw new Error(`site "${site.name}" has no usable URL`);
-  return finishHandshake(new Connection(url, timeoutMs, ranking.buildQuery(true)), ranking, signal);
+  const connection = new Connection(url, timeoutMs, ranking.buildQuery(true));
+  await finishHandshake(connection, ranking, signal);
+  if (!connection.hello.isSlow) return connection;
+  connection.close();
+  throw new Error(`the network of the node at ${url} is slow`);
 }

@@ -29,7 +29,9 @@ type Injection struct {
 	scenario.Fault
 	// Start and End count from the end of warmup.
 	Start, End time.Duration
-	Nodes      []Node
+	// Onset and FinalEnd span all the injections of a fault that flaps.
+	Onset, FinalEnd time.Duration
+	Nodes           []Node
 	// Targets names the nodes if the scope is node, and otherwise the sites.
 	Targets []string
 	// IsPartial limits a link fault to the links between Nodes and PeerSites.
@@ -90,7 +92,30 @@ func BuildSchedule(plan *workload.Plan) []Injection {
 		}
 		resolver.resolveInjection(&schedule[index])
 	}
-	return schedule
+	return splitFlapping(schedule)
+}
+
+// splitFlapping replaces each injection that flaps by one for each of its active periods, all with the same targets.
+func splitFlapping(schedule []Injection) (split []Injection) {
+	for _, whole := range schedule {
+		whole.Onset, whole.FinalEnd = whole.Start, whole.End
+		if whole.Flap.Duration == 0 {
+			split = append(split, whole)
+			continue
+		}
+		for part := whole; part.Start < whole.End; part.Start += 2 * whole.Flap.Duration {
+			part.End = min(part.Start+whole.Flap.Duration, whole.End)
+			part.Duration.Duration = part.End - part.Start
+			split = append(split, part)
+		}
+	}
+	slices.SortStableFunc(split, func(a, b Injection) int { return cmp.Compare(a.Start, b.Start) })
+	return split
+}
+
+// IsLasting reports whether a fault has been in force, or flapping, from duration before at until a second after it.
+func IsLasting(schedule []Injection, at, duration time.Duration) bool {
+	return slices.ContainsFunc(schedule, func(i Injection) bool { return i.Onset+duration <= at && at+time.Second <= i.FinalEnd })
 }
 
 // ListQuietHeals returns, in order, the heal times after which no fault is in force for duration.
@@ -125,7 +150,7 @@ func (r *resolver) resolveInjection(injection *Injection) {
 		r.destroyed[node] = injection.Kind == scenario.Destroy
 	}
 	injection.Targets = slices.Compact(injection.Targets)
-	injection.IsPartial = injection.Peers != scenario.Any || injection.PeerFraction < 1
+	injection.IsPartial = injection.WANOnly || injection.Peers != scenario.Any || injection.PeerFraction < 1
 	if injection.IsPartial {
 		peers := slices.DeleteFunc(r.rankSites(injection.Peers), injection.HitsSite)
 		if injection.Peers == scenario.Busiest {

@@ -3,6 +3,7 @@ package faults
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,4 +57,19 @@ func TestPartialIsolationCutsAShareOfThePeers(t *testing.T) {
 	injection := buildSchedule(t, "kind = 'isolate'\ntarget = 'site:paris'\npeers = 'region:oceania'\npeer_fraction = 0.5")[0]
 	require.True(t, injection.IsPartial)
 	require.Len(t, injection.PeerSites, 3)
+}
+
+func TestFlappingKeepsItsTargetAndSparesItsSite(t *testing.T) {
+	schedule := buildSchedule(t, "kind = 'isolate'\nscope = 'node'\nwan_only = true\nduration = '9s'\nflap = '2s'")
+	var periods [][2]time.Duration
+	for _, injection := range schedule {
+		require.Equal(t, schedule[0].Nodes, injection.Nodes)
+		require.Len(t, injection.PeerSites, 104)
+		require.NotContains(t, injection.PeerSites, injection.Nodes[0].Site)
+		periods = append(periods, [2]time.Duration{injection.Start / time.Second, injection.End / time.Second})
+	}
+	require.Equal(t, [][2]time.Duration{{30, 32}, {34, 36}, {38, 39}}, periods)
+	require.False(t, IsLasting(schedule, 34*time.Second, 5*time.Second))
+	require.True(t, IsLasting(schedule, 37*time.Second, 5*time.Second))
+	require.False(t, IsLasting(schedule, 39*time.Second, 5*time.Second))
 }

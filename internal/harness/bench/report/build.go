@@ -105,8 +105,20 @@ func buildFaults(run *result.Result) Faults {
 	total.FalseFailovers = run.Measurements.FalseFailovers
 	return Faults{
 		FaultFigures: buildFaultFigures(total), Each: each, UnavailableSplits: run.Measurements.UnavailableSplits,
-		SettledAckMs: newDistribution(mergeSettledAcks(run)),
+		LastingAckMs: newDistribution(mergeLastingAcks(run)), SettledAckMs: newDistribution(mergeSettledAcks(run)),
 	}
+}
+
+// mergeLastingAcks returns the acks that arrive while a fault has lasted for more than reactionTime.
+func mergeLastingAcks(run *result.Result) *histogram.Histogram {
+	const reactionTime = 5 * time.Second
+	acks := &histogram.Histogram{}
+	for second := range run.Measurements.Timeline {
+		if faults.IsLasting(run.Setup.Injections, time.Duration(second)*time.Second, reactionTime) {
+			acks.Merge(&run.Measurements.Timeline[second].Ack)
+		}
+	}
+	return acks
 }
 
 // mergeSettledAcks returns the acks of the settledWindow that starts settleDelay after each heal.

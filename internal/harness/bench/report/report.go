@@ -157,6 +157,7 @@ type FaultFigures struct {
 type Faults struct {
 	FaultFigures
 	UnavailableSplits *int         `json:"unavailable_splits,omitempty"`
+	LastingAckMs      Distribution `json:"lasting_ack_ms"`
 	SettledAckMs      Distribution `json:"settled_ack_ms"`
 	Each              []Fault      `json:"each"`
 }

@@ -66,7 +66,7 @@ func (r *Report) PrintSummary(output io.Writer) {
 		{"faults.failover_ms", r.Faults.FailoverMs}, {"faults.typist_failover_ms", r.Faults.TypistFailoverMs},
 		{"faults.listener_failover_ms", r.Faults.ListenerFailoverMs}, {"faults.y_websocket_failover_ms", r.Faults.YWebsocketFailoverMs},
 		{"faults.recovery_ms", r.Faults.RecoveryMs}, {"faults.repair_ms", r.Faults.RepairMs},
-		{"unaffected_ack_ms", r.UnaffectedAckMs}, {"faults.settled_ack_ms", r.Faults.SettledAckMs},
+		{"unaffected_ack_ms", r.UnaffectedAckMs}, {"faults.lasting_ack_ms", r.Faults.LastingAckMs}, {"faults.settled_ack_ms", r.Faults.SettledAckMs},
 	}
 	for _, row := range slices.Concat(r.ListDistributions(), faultRows, r.listCostDistributions()) {
 		if row.Count > 0 {

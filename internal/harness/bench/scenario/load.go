@@ -78,6 +78,8 @@ type table = map[string]any
 var faultKindsByKey = map[string][]FaultKind{
 	"clients":       {Isolate},
 	"one_way":       {Isolate},
+	"wan_only":      {Isolate, Slow},
+	"flap":          {Isolate, Slow, SlowDisk},
 	"peers":         {Isolate, Slow},
 	"peer_fraction": {Isolate, Slow},
 	"delay_ms":      {Slow, SlowDisk},

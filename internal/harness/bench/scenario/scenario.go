@@ -206,6 +206,8 @@ type Fault struct {
 
 	Clients      bool     `toml:"clients"`
 	OneWay       bool     `toml:"one_way"`
+	WANOnly      bool     `toml:"wan_only"`
+	Flap         Duration `toml:"flap"`
 	Peers        Selector `toml:"peers"`
 	PeerFraction float64  `toml:"peer_fraction"`
 	DelayMs      float64  `toml:"delay_ms"`

@@ -200,6 +200,7 @@ func (v *validator) checkMove(s *Scenario, move Move) {
 }
 
 func (v *validator) checkFault(s *Scenario, fault Fault) {
+	const maxFlapCount = 1000
 	checkChoice(v, "kind", fault.Kind, FaultKinds...)
 	v.checkSchedule(s, fault.At, fault.Repeat, fault.Every)
 	v.checkDuration("at_jitter", fault.AtJitter)
@@ -211,6 +212,8 @@ func (v *validator) checkFault(s *Scenario, fault Fault) {
 	checkBounds(v, "peer_fraction", fault.PeerFraction, 0, 1)
 	checkBounds(v, "delay_ms", fault.DelayMs, 0, maxDelayMs)
 	v.checkDuration("age", fault.Age)
+	v.checkDuration("flap", fault.Flap)
+	v.requireCondition(fault.Flap.Duration == 0 || fault.Flap.Duration >= fault.Duration.Duration/maxFlapCount, "flap", "must be 0, or at least a thousandth of duration")
 }
 
 func (v *validator) checkExpectation(expectation Expectation) {

@@ -131,7 +131,11 @@ export interface Hello {
     | boolean
     | undefined;
   /** The node takes Open.yjs_state_vector. */
-  hasYjsSync?: boolean | undefined;
+  hasYjsSync?:
+    | boolean
+    | undefined;
+  /** The node's network is slower than that of its site's other nodes. A client that has a connection keeps that one. */
+  isSlow?: boolean | undefined;
 }
 
 /** Site lists the client URLs of one site. */
@@ -1132,6 +1136,7 @@ function createBaseHello(): Hello {
     networkId: undefined,
     hasProvisionalSites: undefined,
     hasYjsSync: undefined,
+    isSlow: undefined,
   };
 }
 
@@ -1160,6 +1165,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.hasYjsSync !== undefined) {
       writer.uint32(104).bool(message.hasYjsSync);
+    }
+    if (message.isSlow !== undefined) {
+      writer.uint32(2080).bool(message.isSlow);
     }
     return writer;
   },
@@ -1239,6 +1247,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.hasYjsSync = reader.bool();
+            continue;
+          }
+          case 260: {
+            if (tag !== 2080) {
+              break;
+            }
+
+            message.isSlow = reader.bool();
             continue;
           }
         }

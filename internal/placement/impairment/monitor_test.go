@@ -1,0 +1,122 @@
+package impairment_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/network/overlay"
+)
+
+var faults = map[string]fault{
+	"no WAN":             newWANLoss(true, true),
+	"no outbound WAN":    newWANLoss(true, false),
+	"no inbound WAN":     newWANLoss(false, true),
+	"links slow by 60ms": newLinkDelay(60 * time.Millisecond),
+	"links slow by 0.4s": newLinkDelay(400 * time.Millisecond),
+	"links slow by 1s":   newLinkDelay(time.Second),
+	"disk slow by 60ms":  newSyncDelay(60 * time.Millisecond),
+	"disk slow by 0.4s":  newSyncDelay(400 * time.Millisecond),
+	"disk slow by 2s":    newSyncDelay(2 * time.Second),
+}
+
+func TestSiteServesInPlaceOfItsFaultyNode(t *testing.T) {
+	for name, setFault := range faults {
+		for _, halfPeriod := range []time.Duration{0, 300 * time.Millisecond, time.Second, 2 * time.Second} {
+			t.Run(fmt.Sprint(name, "/", halfPeriod), func(t *testing.T) {
+				c := startCluster(t)
+				faulty := c.Nodes()[1]
+				ownedCount, stopFault := c.countOwned(faulty), c.startFault(setFault, []*world.Node{faulty}, halfPeriod)
+				c.RunFor(reactionTime)
+				if halfPeriod > 0 {
+					c.isolationCount = 0 // Until the second failure, the node's links return one by one.
+				}
+				for range 10 {
+					require.Equal(t, []string{faulty.Self.Name}, c.listFaultyNodes())
+					require.Zero(t, c.countOwned(faulty))
+					require.Less(t, c.measureLatency(1100*time.Millisecond), 2*normalLatency)
+				}
+				require.Zero(t, c.isolationCount)
+				// A document may return once before the fault is confirmed. Each departure passes through another site.
+				require.LessOrEqual(t, c.changeCount, 4*ownedCount)
+
+				stopFault()
+				require.True(t, c.RunUntil(2*time.Minute, func() bool { return c.countOwned(faulty) == ownedCount }))
+				require.Empty(t, c.listFaultyNodes())
+			})
+		}
+	}
+}
+
+func TestFaultOfAWholeSiteBypassesNoNode(t *testing.T) {
+	for name, setFault := range faults {
+		for _, halfPeriod := range []time.Duration{0, time.Second} {
+			t.Run(fmt.Sprint(name, "/", halfPeriod), func(t *testing.T) {
+				c := startCluster(t)
+				stopFault := c.startFault(setFault, c.Nodes()[:nodesPerSite], halfPeriod)
+				c.RunFor(reactionTime)
+				require.Equal(t, []string{"site0-0", "site0-1", "site0-2"}, c.listFaultyNodes())
+				stopFault()
+				c.RunFor(15 * time.Second)
+				require.Empty(t, c.listFaultyNodes())
+				require.Empty(t, c.listNodes(func(health overlay.Health) bool { return health.IsBypassed }))
+			})
+		}
+	}
+}
+
+func TestNodeWithoutWANServesItsClientsThroughItsSite(t *testing.T) {
+	c := startCluster(t)
+	faulty := c.Nodes()[1]
+	for index := range documentCount {
+		c.startEditing(index, faulty)
+	}
+	c.RunFor(time.Second)
+	c.startFault(faults["no WAN"], []*world.Node{faulty}, 0)
+	c.RunFor(reactionTime)
+	require.Less(t, c.measureLatency(5*time.Second), 2*normalLatency)
+	require.Zero(t, c.isolationCount)
+}
+
+func TestSlowNodeIsBypassedAgainAfterARestart(t *testing.T) {
+	c := startCluster(t)
+	faulty := c.Nodes()[1]
+	c.startFault(faults["links slow by 0.4s"], []*world.Node{faulty}, 0)
+	c.RunFor(reactionTime)
+	faulty.Crash()
+	c.RunFor(time.Second)
+	faulty.Start()
+	c.RunFor(3 * reactionTime)
+	require.Equal(t, []string{faulty.Self.Name}, c.listFaultyNodes())
+	require.Less(t, c.measureLatency(5*time.Second), normalLatency)
+}
+
+func TestBusyNodeKeepsItsRangeAndItsDocuments(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 60 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := startCluster(t)
+			c.Nodes()[1].KeepBusy(delay)
+			for range 40 {
+				c.RunFor(500 * time.Millisecond)
+				require.Empty(t, c.listFaultyNodes())
+			}
+			require.Zero(t, c.changeCount)
+		})
+	}
+}
+
+func TestNodeThatLosesTheLinksToItsFollowersIsBypassed(t *testing.T) {
+	c := startCluster(t)
+	faulty, spared := c.Nodes()[1], c.Nodes()[len(c.Nodes())-1].Self.Site
+	isCut := func(node, peer *world.Node) bool {
+		return node == faulty && peer.Self.Site != faulty.Self.Site && peer.Self.Site != spared
+	}
+	c.Block(func(from, to *world.Node) bool { return isCut(from, to) || isCut(to, from) })
+	c.RunFor(reactionTime)
+	require.Equal(t, []string{faulty.Self.Name}, c.listFaultyNodes())
+	require.Less(t, c.measureLatency(time.Minute), 2*normalLatency)
+	require.Equal(t, []string{faulty.Self.Name}, c.listFaultyNodes())
+}
