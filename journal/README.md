@@ -20,6 +20,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [erasure.md](decisions/erasure.md): erasing a small document without a compaction.
 - [growth.md](decisions/growth.md): keeping logs and disks from growing with age, and the speed of a mass repair.
 - [damage.md](decisions/damage.md): confining a damaged block to the replicas in it.
+- [disk-reserve.md](decisions/disk-reserve.md): keeping a node with a full disk running.
 
 ### Network
 
@@ -178,7 +179,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A second offline reload with an outdated cache deleted a saved paragraph](bugs/copied-cache-releases-deletion.md)
 - [TypeScript's `create` returned false for a document that the call had created](bugs/create-returns-false-after-retry.md)
 - [Concurrent creations exceed `max_replicas`](bugs/creations-exceed-max-replicas.md)
-- [A damaged block on a nearly full disk stops the node (open)](bugs/damage-on-low-disk-stops-node.md)
+- [A damaged block on a nearly full disk stops the node](bugs/damage-on-low-disk-stops-node.md)
 - [A deleted document without a quorum was never erased](bugs/deleted-document-without-quorum.md)
 - [Deleted Yjs text stayed readable](bugs/deleted-yjs-text-stays-readable.md)
 - [A repeated DELETE got 204, and the only PUT of a new ID got 200](bugs/deletion-and-creation-answers.md)

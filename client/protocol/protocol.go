@@ -28,6 +28,7 @@ const (
 const (
 	CodeUnavailable     = "unavailable"
 	CodeOverloaded      = "overloaded"
+	CodeDiskFull        = "disk_full"
 	CodeSiteIsolated    = "site_isolated"
 	CodeRecoveryBlocked = "recovery_blocked"
 	CodeNotInitialized  = "not_initialized"
@@ -75,6 +76,7 @@ const (
 var retryAfterMs = map[string]uint32{
 	CodeUnavailable:     100,
 	CodeOverloaded:      250,
+	CodeDiskFull:        500,
 	CodeSiteIsolated:    1000,
 	CodeRecoveryBlocked: 100,
 	CodeNotInitialized:  1000,

@@ -194,9 +194,9 @@ components:
       description: The location, confirmed by the owner.
       content: { application/json: { schema: { $ref: "#/components/schemas/Location" } } }
     Problem:
-      description: An RFC 9457 error. After 503 or 429 the request may have taken effect, and can be repeated.
+      description: An RFC 9457 error. After 503, 507 or 429 the request may have taken effect, and can be repeated.
       headers:
-        Retry-After: { description: Seconds. Present with 503 and 429., schema: { type: integer } }
+        Retry-After: { description: Seconds. Present with 503, 507 and 429., schema: { type: integer } }
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
   schemas:
     Number: { type: integer, format: uint64, minimum: 0 }
@@ -291,6 +291,7 @@ components:
             - overloaded
             - site_isolated
             - recovery_blocked
+            - disk_full
             - not_initialized
             - shutting_down
             - upload_timeout

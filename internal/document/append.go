@@ -49,6 +49,10 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		s.redirectAfterRebuild(reply)
 		return
 	}
+	if failure := s.checkAppendSpace(author, arrival); failure != nil {
+		reply(&wire.Response{Error: failure})
+		return
+	}
 	pending := &pendingReply{split: s, reply: reply}
 	response := &pending.response
 	var failure *wire.Error

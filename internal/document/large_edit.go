@@ -80,7 +80,8 @@ func (s *Split) appendStagedEdit(arrival arrivedAppend) {
 		isCurrent: func() bool {
 			author, refusal := s.clients.findAuthor(request)
 			return refusal == nil && request.FirstClientSeq >= author.getNextClientSeq() &&
-				s.pipeline.checkNewEdit(author, request.FirstClientSeq, request) == nil && s.pipeline.checkEdit(request.Edits[0], request) == nil
+				s.pipeline.checkNewEdit(author, request.FirstClientSeq, request) == nil && s.pipeline.checkEdit(request.Edits[0], request) == nil &&
+				s.checkAppendSpace(author, arrival) == nil
 		},
 		checkBase: func() *wire.Error { return s.pipeline.checkStagedBase(arrival) },
 		finish: func(partIndexes []uint64) {

@@ -53,6 +53,12 @@ func (s *Split) Restore(request *wire.Restore, reply func(*wire.Response)) {
 	if hasStagedEdit(request.Part) {
 		data, previousSeq = request.Part.Edits[0].Data, request.Part.Edits[0].Seq-1
 	}
+	if request.PartIndex >= getNextPartIndex(s.getPipeline().state) {
+		if failure := s.checkGrowth(request.Part.SizeVT()); failure != nil {
+			reply(&wire.Response{Error: failure})
+			return
+		}
+	}
 	s.stageData(stagingRequest{
 		data: data, reply: reply,
 		isCurrent: func() bool { return s.pipeline.state.Seq == previousSeq },

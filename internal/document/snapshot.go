@@ -111,6 +111,9 @@ func (s *Split) validateSnapshot(snapshot *wire.Snapshot) (*wire.DocumentState, 
 	if failure := s.pipeline.checkSnapshotSize(snapshot, getContentBytes(next)); failure != nil {
 		return nil, failure
 	}
+	if failure := s.checkSnapshotSpace(snapshot, next); failure != nil {
+		return nil, failure
+	}
 	return next, nil
 }
 

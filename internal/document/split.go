@@ -39,6 +39,8 @@ type Log interface {
 	TruncateLog(index uint64)
 	NoteControlEntry(index uint64)
 	TryRead(operation func()) bool
+	HasDiskPressure() bool
+	AdmitWrite(limit host.DiskPressure) *wire.Error
 }
 
 // Values is the stored state beside the log. replication.Values implements it.

@@ -102,6 +102,10 @@ func (s *Split) writeNextParts(current *staging, remaining []byte) {
 		switch {
 		case !isApplied || s.pipeline == nil:
 			current.redirectRequests()
+		case stepBytes < len(remaining) && s.checkReduction() != nil:
+			// The next attempt gets the refusal before it writes any part.
+			s.pipeline.staging = nil
+			current.redirectRequests()
 		case stepBytes < len(remaining):
 			s.writeNextParts(current, remaining[stepBytes:])
 		default:

@@ -49,7 +49,7 @@ func newMetrics() *metrics {
 		refusedConnections: factory.NewCounter(prometheus.CounterOpts{
 			Name: "bivane_refused_connections_total", Help: "Connections to the HTTP ports that were closed for lack of file descriptors.",
 		}),
-		diskFreeBytes: factory.NewGauge(prometheus.GaugeOpts{Name: "bivane_disk_free_bytes", Help: "Free space on the disk of data_dir."}),
+		diskFreeBytes: factory.NewGauge(prometheus.GaugeOpts{Name: "bivane_disk_free_bytes", Help: "Free space on the disk of data_dir, above the reserve."}),
 		diskSizeBytes: factory.NewGauge(prometheus.GaugeOpts{Name: "bivane_disk_size_bytes", Help: "Size of the disk of data_dir."}),
 	}
 }

@@ -16,7 +16,7 @@ func (n *node) runPeriodicTasks(ctx context.Context, reloadRequests <-chan os.Si
 	ticks := time.Tick(periodicTaskInterval)
 	for {
 		n.transport.VerifyPeers()
-		n.checkDiskSpace()
+		n.store.RequestSpaceMeasurement()
 		n.loop.Post(n.updateWallTime)
 		n.loop.Post(n.compareClocks)
 		select {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"syscall"
 	"time"
 
@@ -18,9 +17,6 @@ import (
 
 const (
 	diskFullPollInterval = 250 * time.Millisecond
-	// A disk is low when its free space is below both lowDiskFraction of its size and lowDiskBytes.
-	lowDiskFraction = 0.05
-	lowDiskBytes    = 1 << 30
 	// The log's queue may take 1/logQueueDivisor of the memory. Memtables and replicas hold more copies of its writes.
 	logQueueDivisor = 14
 )
@@ -30,7 +26,7 @@ var identityKey = disk.TableNode.Key("identity")
 func (n *node) openStore(ctx context.Context) (err error) {
 	n.store, err = storage.Open(storage.Config{
 		Directory: n.config.DataDirectory, FS: n.platform.FS, CacheBytes: int64(n.config.CacheMB) << 20,
-		MaxOpenFiles: n.descriptors.storeFiles, OnSync: n.handleSync, OnFailure: n.reportFailure, Logger: n.logger,
+		MaxOpenFiles: n.descriptors.storeFiles, OnSync: n.handleSync, OnSpace: n.handleDiskSpace, OnFailure: n.reportFailure, Logger: n.logger,
 		MaxLogQueueBytes: n.config.GetRuntimeBytes() / logQueueDivisor,
 		GetInterval: func(cost time.Duration) time.Duration {
 			return n.loop.Admission().GetInterval(admission.Background, cost)
@@ -50,7 +46,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 
 // raiseDiskFormat never returns after a failure, like any other operation of the store.
 func (n *node) raiseDiskFormat() {
-	err := storage.RaiseFormat(n.platform.FS, n.config.DataDirectory)
+	err := storage.RaiseFormat(n.store.GetFS(), n.config.DataDirectory)
 	if errors.Is(err, syscall.ENOSPC) {
 		err = errors.Join(err, storage.ErrDiskFull)
 	}
@@ -123,15 +119,8 @@ func (n *node) hasStoredReplicas() (found bool) {
 	return found
 }
 
-// checkDiskSpace makes the fabric refuse new replicas while the disk is low, and those that would make it low.
-func (n *node) checkDiskSpace() {
-	usage, err := n.platform.FS.GetDiskUsage(n.config.DataDirectory)
-	if err != nil {
-		n.reportFailure(fmt.Errorf("data directory %s: %w", n.config.DataDirectory, err))
-		return
-	}
-	n.metrics.diskFreeBytes.Set(float64(usage.AvailBytes))
-	n.metrics.diskSizeBytes.Set(float64(usage.TotalBytes))
-	spareBytes := int64(min(usage.AvailBytes, math.MaxInt64)) - int64(min(lowDiskFraction*float64(usage.TotalBytes), lowDiskBytes))
-	n.loop.Post(func() { n.fabric.SetSpareDiskBytes(spareBytes) })
+func (n *node) handleDiskSpace(space host.DiskSpace) {
+	n.metrics.diskFreeBytes.Set(float64(max(0, space.FreeBytes-space.ReserveBytes)))
+	n.metrics.diskSizeBytes.Set(float64(space.SizeBytes))
+	n.loop.Post(func() { n.fabric.SetDiskSpace(space) })
 }

@@ -21,15 +21,12 @@ import (
 const (
 	// yjsUpdatesFileName in data_dir holds the output of pending.Snapshot.WriteFile.
 	yjsUpdatesFileName = "YJS_UPDATES"
-	// yjsReserveFileName in data_dir holds yjsReserveBytes of disk space, for a process that ends on a full disk.
-	yjsReserveFileName = "YJS_RESERVE"
-	yjsReserveBytes    = 1 << 20
+	// formerReserveFileName in data_dir is the reserve of release 0.3.0.
+	formerReserveFileName = "YJS_RESERVE"
 	// failureDrainTimeout is how long client connections may take to close after the store has failed.
 	failureDrainTimeout = 250 * time.Millisecond
 	// yjsHandoverTimeout lets a connection's room finish decoding a large document.
 	yjsHandoverTimeout = 10 * time.Second
-	// queueMarginBytes of the disk are left to the rest of the store, whose failure would end the node.
-	queueMarginBytes = 4 << 20
 )
 
 // queueStore implements pending.Store with calls on the event loop.
@@ -67,21 +64,17 @@ func (s queueStore) EraseRange(ctx context.Context, start, end []byte) error {
 
 func (s queueStore) Sync(ctx context.Context) error { return s.runOnLoop(ctx, s.env.Disk.AfterSync) }
 
-// CheckSpace counts sizeBytes twice, because a flush copies them before it deletes their part of the log.
-func (s queueStore) CheckSpace(sizeBytes int) error {
-	usage, err := s.platform.FS.GetDiskUsage(s.config.DataDirectory)
-	if requiredBytes := uint64(2*sizeBytes + queueMarginBytes); err == nil && usage.AvailBytes < requiredBytes {
-		return fmt.Errorf("data_dir has %d free bytes, and needs %d", usage.AvailBytes, requiredBytes)
+func (s queueStore) CheckSpace(sizeBytes int) error { return s.store.CheckSpace(sizeBytes) }
+
+func (s queueStore) ReserveSpace(sizeBytes int) error {
+	if err := s.store.CheckSpace(sizeBytes); err != nil {
+		return err
 	}
-	return err
+	return s.store.ReserveFinalBytes(int64(sizeBytes))
 }
 
 func (n *node) getYjsUpdatesPath() string {
 	return n.platform.FS.PathJoin(n.config.DataDirectory, yjsUpdatesFileName)
-}
-
-func (n *node) getYjsReserve() storage.Reserve {
-	return storage.Reserve{FS: n.platform.FS, Path: n.platform.FS.PathJoin(n.config.DataDirectory, yjsReserveFileName), SizeBytes: yjsReserveBytes}
 }
 
 func (n *node) openYjsQueue() (*pending.Queue, error) {
@@ -92,10 +85,7 @@ func (n *node) openYjsQueue() (*pending.Queue, error) {
 	if err := n.importYjsUpdates(queue); err != nil {
 		return nil, fmt.Errorf("read %s (remove it to discard its y-websocket updates): %w", n.getYjsUpdatesPath(), err)
 	}
-	if err := n.getYjsReserve().Allocate(); err != nil {
-		n.logger.Warn("no disk space is reserved for unstored y-websocket updates", "error", err)
-	}
-	return queue, nil
+	return queue, storage.RemoveFile(n.platform.FS, n.platform.FS.PathJoin(n.config.DataDirectory, formerReserveFileName))
 }
 
 // importYjsUpdates removes the file once the store has its content. After a crash the queue may have an entry twice, which is harmless.
@@ -179,20 +169,15 @@ func (n *node) saveYjsUpdates() {
 }
 
 func (n *node) writeYjsUpdates(snapshot pending.Snapshot) error {
-	write := func(file io.Writer) error { return snapshot.WriteFile(n.storeCtx, file) }
-	err := storage.WriteFile(n.platform.FS, n.getYjsUpdatesPath(), write)
-	if errors.Is(err, storage.ErrDiskFull) {
-		return n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), write)
-	}
-	return err
+	return n.store.WriteFinalFile(n.getYjsUpdatesPath(), func(file io.Writer) error { return snapshot.WriteFile(n.storeCtx, file) })
 }
 
 // writeSmallestYjsUpdates fills the reserve with the smallest entries, so that one client's paste does not cause the loss of every other client's updates.
 func (n *node) writeSmallestYjsUpdates(snapshot pending.Snapshot) (err error) {
 	// The file has a header of a variable size for each entry.
-	for limitBytes := yjsReserveBytes; limitBytes > 0; limitBytes /= 2 {
+	for limitBytes := n.store.GetFinalBytes(); limitBytes > 0; limitBytes /= 2 {
 		smallest := snapshot.SelectSmallest(limitBytes)
-		err = n.getYjsReserve().WriteFile(n.getYjsUpdatesPath(), func(file io.Writer) error { return smallest.WriteFile(n.storeCtx, file) })
+		err = n.writeYjsUpdates(smallest)
 		if err == nil {
 			n.logger.Error("unstored y-websocket updates exceed the reserve, and are lost", "connection_count", snapshot.CountEntries()-smallest.CountEntries())
 		}

@@ -6,9 +6,11 @@ import (
 	"math"
 	"os"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
@@ -18,11 +20,29 @@ import (
 	"github.com/bivane/fabric/internal/storage"
 )
 
+// fullFS creates no file once isFull is set.
+type fullFS struct {
+	vfs.FS
+	isFull atomic.Bool
+}
+
+func (fs *fullFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.isFull.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return fs.FS.Create(path, category)
+}
+
 func newNodeWithDirectory(t *testing.T) *node {
-	return &node{
-		config: &config.Config{DataDirectory: t.TempDir()}, platform: Platform{FS: storage.DiskFS},
+	n := &node{
+		config: &config.Config{DataDirectory: t.TempDir()}, platform: Platform{FS: &fullFS{FS: storage.DiskFS}},
 		logger: slog.New(slog.DiscardHandler), storeCtx: t.Context(),
 	}
+	var err error
+	n.store, err = storage.Open(storage.Config{Directory: n.config.DataDirectory, FS: n.platform.FS, Logger: n.logger})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, n.store.Close()) })
+	return n
 }
 
 func TestFileOfYjsUpdatesStaysUntilTheStoreHasThem(t *testing.T) {
@@ -50,12 +70,12 @@ func TestReadErrorKeepsTheFileOfYjsUpdates(t *testing.T) {
 
 func TestLargeYjsUpdatesLeaveTheReserveToSmallOnes(t *testing.T) {
 	// The second size fits only without the headers of the file.
-	for _, pasteBytes := range []int{yjsReserveBytes, yjsReserveBytes - 20} {
+	for _, missingBytes := range []int{0, 20} {
 		n, queue := newNodeWithDirectory(t), pendingtest.NewStore().OpenQueue(t, capacitytest.NewLoop().Gate)
-		for _, update := range []string{"keystroke", strings.Repeat("x", pasteBytes), "key"} {
+		for _, update := range []string{"keystroke", strings.Repeat("x", n.store.GetFinalBytes()-missingBytes), "key"} {
 			queue.Add(&pending.Entry{DocumentID: "notes", Accepted: [][]byte{[]byte(update)}})
 		}
-		require.NoError(t, n.getYjsReserve().Allocate())
+		n.platform.FS.(*fullFS).isFull.Store(true)
 		require.NoError(t, n.writeSmallestYjsUpdates(queue.TakeSnapshot(pending.ScopeUnwritten)))
 		var saved []string
 		require.NoError(t, n.readYjsUpdates(func(entry *pending.Entry) { saved = append(saved, string(entry.Accepted[0])) }))

@@ -98,7 +98,7 @@ func (p *Placer) ChooseInitialMembers(key string, onChosen func([]*wire.Member, 
 	reserve := func(sites ...*overlay.Site) {
 		owners := p.ChooseNodes(key, sites, nil, 1)
 		if len(owners) == 0 {
-			done(nil, errors.New("no site can host it"))
+			done(nil, cmp.Or(p.CheckDomainCount(p.replicaCount), errors.New("no site can host it")))
 			return
 		}
 		if members := p.findConnectedMembers(key, owners[0]); members != nil {

@@ -17,7 +17,7 @@ const (
 	// maxPatchBytes is the largest range that is erased in place while compactions fit on the disk. The compaction of a
 	// larger one costs not much more than the range's own size, and frees its space at once.
 	maxPatchBytes = 8 << 20
-	// patchFileBytes of blocks are overwritten at a time, so that the patch file fits in flushMarginBytes.
+	// patchFileBytes of blocks are overwritten at a time, so that the patch file fits in minFreeBytes.
 	patchFileBytes         = 1 << 20
 	compactionPollInterval = 10 * time.Millisecond
 )

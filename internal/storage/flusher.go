@@ -30,12 +30,13 @@ func (f *flusher) flushMemtable(table *memtable, source segment) error {
 	if err := f.quarantine.ingestTable(newTableName); err != nil {
 		return err
 	}
+	defer f.reclaimer.handleFlush()
 	return f.tables.options.FS.Remove(f.tables.getPath(source.getName()))
 }
 
 // checkSpace returns an error that wraps ErrDiskFull if the flush of the sealed table does not fit on the disk.
 func (f *flusher) checkSpace(table *memtable) error {
-	err := checkFreeSpace(f.tables.options.FS, f.tables.path, uint64(table.countBytes()+flushMarginBytes))
+	err := checkFreeSpace(f.tables.options.FS, f.tables.path, uint64(table.countBytes()+minFreeBytes))
 	if !errors.Is(err, ErrDiskFull) {
 		return err
 	}
@@ -46,7 +47,7 @@ func (f *flusher) checkSpace(table *memtable) error {
 			return err
 		}
 	}
-	return checkFreeSpace(f.tables.options.FS, f.tables.path, table.fileBytes+flushMarginBytes)
+	return checkFreeSpace(f.tables.options.FS, f.tables.path, table.fileBytes+minFreeBytes)
 }
 
 // sealMemtable makes table ready for its flush. source is the segment with its writes.

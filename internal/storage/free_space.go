@@ -16,11 +16,8 @@ import (
 )
 
 const (
-	// minFreeBytes is the space that Open requires, so that a nearly full disk does not fail again at once.
-	// Compactions leave as much for the log.
-	minFreeBytes = 32 << 20
-	// flushMarginBytes is the space that a flush leaves for the log.
-	flushMarginBytes  = 4 << 20
+	// minFreeBytes is the part of the reserve that only the log may use. Open requires it.
+	minFreeBytes      = 4 << 20
 	spacePollInterval = 250 * time.Millisecond
 
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
@@ -60,18 +57,17 @@ func checkFreeSpace(fs vfs.FS, directory string, requiredBytes uint64) error {
 	return err
 }
 
-// compactionLimitFS aborts a compaction before it takes the last minFreeBytes. A compaction needs space for
-// a second copy of its input, and the store works without it.
+// compactionLimitFS aborts a compaction before it takes the space of the log and the next flush. A compaction needs space
+// for a second copy of its input, and the store works without it.
 type compactionLimitFS struct {
 	vfs.FS
 	directory string
+	space     *spaceMeter
 	draining  <-chan struct{}
 	logger    *slog.Logger
 	warnings  rate.Sometimes
 	// abortedAt is the time of the last abort, or nil.
 	abortedAt atomic.Pointer[time.Time]
-	// isReclaiming lowers the limit to flushMarginBytes, because only compactions can then free space.
-	isReclaiming atomic.Bool
 }
 
 // isShortOfSpace reports whether the running compactions may only be repeating an aborted one.
@@ -101,11 +97,7 @@ func (f *compactionLimitFS) compactUntilAbort(ctx context.Context, db *pebble.DB
 }
 
 func (f *compactionLimitFS) checkSpace() error {
-	reservedBytes := uint64(minFreeBytes)
-	if f.isReclaiming.Load() {
-		reservedBytes = flushMarginBytes
-	}
-	err := checkFreeSpace(f.FS, f.directory, reservedBytes+spaceCheckBytes)
+	err := f.space.checkSpace(spaceCheckBytes)
 	if errors.Is(err, ErrDiskFull) {
 		f.abortedAt.Store(new(time.Now()))
 		f.warnings.Do(func() {

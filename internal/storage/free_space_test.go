@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -9,11 +10,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/storage"
 )
 
@@ -25,10 +28,47 @@ type quotaFS struct {
 	directory     string
 	capacityBytes atomic.Int64
 	logOutput     strings.Builder
+	sizeBytes     uint64
+	// Without canPreallocate the store has no reserve, as if it had used that up.
+	canPreallocate bool
+	// space is the last measurement of the store.
+	space atomic.Pointer[host.DiskSpace]
+}
+
+func newReservingFS(t *testing.T) *quotaFS {
+	fs := newQuotaFS(t)
+	fs.canPreallocate = true
+	return fs
+}
+
+// fillDisk leaves freeBytes beside the reserve of store.
+func (fs *quotaFS) fillDisk(t *testing.T, store *pebbleStore, freeBytes int64) {
+	synctest.Wait()
+	require.NoError(t, store.MeasureSpace())
+	fs.setFreeBytes(freeBytes)
+}
+
+func (fs *quotaFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(path, category, options...)
+	return preallocatingFile{file, fs, path}, err
+}
+
+// preallocatingFile makes preallocated blocks count in the file's size.
+type preallocatingFile struct {
+	vfs.File
+	fs   *quotaFS
+	path string
+}
+
+func (f preallocatingFile) Preallocate(offset, length int64) error {
+	if !f.fs.canPreallocate {
+		return errors.ErrUnsupported
+	}
+	return os.Truncate(f.path, offset+length)
 }
 
 func newQuotaFS(t *testing.T) *quotaFS {
-	fs := &quotaFS{FS: vfs.Default, directory: t.TempDir()}
+	fs := &quotaFS{FS: vfs.Default, directory: t.TempDir(), sizeBytes: 1 << 40}
 	fs.capacityBytes.Store(1 << 40)
 	return fs
 }
@@ -36,7 +76,8 @@ func newQuotaFS(t *testing.T) *quotaFS {
 func (fs *quotaFS) sumFileBytes(suffix string) (byteCount int64) {
 	entries, _ := os.ReadDir(fs.directory)
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && strings.HasSuffix(entry.Name(), suffix) {
+		// A quarantined file is a second link to a table.
+		if info, err := entry.Info(); err == nil && strings.HasSuffix(entry.Name(), suffix) && !strings.HasSuffix(entry.Name(), ".quarantined") {
 			byteCount += info.Size()
 		}
 	}
@@ -48,7 +89,7 @@ func (fs *quotaFS) setFreeBytes(byteCount int64) {
 }
 
 func (fs *quotaFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: uint64(max(0, fs.capacityBytes.Load()-fs.sumFileBytes("")))}, nil
+	return vfs.DiskUsage{AvailBytes: uint64(max(0, fs.capacityBytes.Load()-fs.sumFileBytes(""))), TotalBytes: fs.sizeBytes}, nil
 }
 
 func (fs *quotaFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -74,7 +115,7 @@ func (fs *quotaFS) openStore(t *testing.T, cacheBytes int64) *pebbleStore {
 	var err error
 	s.Store, err = storage.Open(storage.Config{
 		Directory: fs.directory, FS: fs, CacheBytes: cacheBytes, Logger: slog.New(slog.NewTextHandler(&fs.logOutput, nil)),
-		OnFailure: func(err error) { panic(err) },
+		OnFailure: func(err error) { panic(err) }, OnSpace: func(space host.DiskSpace) { fs.space.Store(&space) },
 		OnSync: func(syncID uint64, _ time.Duration) {
 			if syncID != 0 {
 				s.syncIDs <- syncID

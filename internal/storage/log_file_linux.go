@@ -1,6 +1,10 @@
 package storage
 
-import "github.com/bivane/fabric/internal/host/nonblocking"
+import (
+	"errors"
+
+	"github.com/bivane/fabric/internal/host/nonblocking"
+)
 
 // paddingBytes of zeros are written ahead of small writes. A sync that only overwrites needs no commit
 // of the file system's journal, which takes longer than the data and stalls every other file on the disk.
@@ -30,7 +34,9 @@ func (f *logFile) Write(data []byte) (written int, err error) {
 func (f *logFile) writePadding() error {
 	for f.size = max(f.size, f.offset); f.size < f.offset+paddingBytes; {
 		written, err := f.WriteAt(zeroPage[f.size%int64(len(zeroPage)):], f.size)
-		if err != nil {
+		if errors.Is(err, ErrDiskFull) {
+			return nil // The log works without padding.
+		} else if err != nil {
 			return err
 		}
 		f.size += int64(written)

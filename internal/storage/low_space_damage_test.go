@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/host"
 )
 
 // journal/bugs/damage-on-low-disk-stops-node.md
@@ -36,15 +36,14 @@ func TestDamagedBlockOnANearlyFullDiskDoesNotStopTheStore(t *testing.T) {
 	// The read never returns if the store fails.
 	finished := make(chan struct{})
 	go func() {
-		store.Get(key)
+		_ = host.CatchDamage(func() { store.Get(key) })
 		close(finished)
 	}()
-	var symptom error
 	select {
-	case symptom = <-store.failures:
-		require.ErrorIs(t, symptom, syscall.ENOSPC)
+	case failure := <-store.failures:
+		require.NoError(t, failure)
 	case <-finished:
+		require.True(t, slices.ContainsFunc(store.ListDamage(), disk.NewPointRange(key).Overlaps))
 		store.close()
 	}
-	knownbug.ExpectFailure(t, symptom)
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 // writeOverlappingTables spreads 12 MiB under each of the prefixes "a", "m" and "z" over tableCount tables in level 0, and
@@ -83,39 +81,46 @@ func TestErasureThatNeedsSpaceKeepsNewValuesAndBlocksNoOther(t *testing.T) {
 	require.Equal(t, "value", readContents(store)["m-new"])
 }
 
+// deleteFromLevel0 deletes 30 MiB of tables in level 0 that have 10 MiB of other data, with 10 MiB free.
+func deleteFromLevel0(t *testing.T, fs *quotaFS) {
+	store := fs.openStore(t, 32*mebibyte)
+	store.fillLastLevel()
+	store.fill("a", 10, mebibyte)
+	store.fill("m", 30, mebibyte)
+	store.runIdleTurns(time.Minute)
+	fs.fillDisk(t, store, 10*mebibyte)
+	store.DeleteRange([]byte("m"), []byte("n"))
+	store.runIdleTurns(10 * time.Minute)
+	require.Len(t, readContents(store), 10)
+	require.Less(t, store.Metrics().Compact.FailedCount, int64(20))
+	store.close()
+}
+
 func TestSpaceReturnsWhenLevel0HasMoreLiveDataThanTheFreeSpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fs := newQuotaFS(t)
-		store := fs.openStore(t, 32*mebibyte)
-		store.fillLastLevel()
-		store.fill("a", 10, mebibyte)
-		store.fill("m", 30, mebibyte)
-		store.runIdleTurns(time.Minute)
-		fs.setFreeBytes(10 * mebibyte)
-		store.DeleteRange([]byte("m"), []byte("n"))
-		store.runIdleTurns(10 * time.Minute)
-		require.Len(t, readContents(store), 10)
-		require.Less(t, store.Metrics().Compact.FailedCount, int64(20))
-		store.close()
-		require.Contains(t, fs.logOutput.String(), "aborted a compaction")
+		fs := newReservingFS(t)
+		deleteFromLevel0(t, fs)
+		require.LessOrEqual(t, fs.sumFileBytes(".sst"), int64(20*mebibyte))
+	})
+}
 
-		var symptom error
-		if tableBytes := fs.sumFileBytes(".sst"); tableBytes > 20*mebibyte {
-			symptom = fmt.Errorf("the tables still have %d bytes", tableBytes)
-		}
-		knownbug.ExpectFailure(t, symptom)
+func TestCompactionWithoutAReserveIsRetriedRarely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newQuotaFS(t)
+		deleteFromLevel0(t, fs)
+		require.Contains(t, fs.logOutput.String(), "aborted a compaction")
 	})
 }
 
 // eraseBehindLargeMemtable erases a value of a memtable of 25 MiB that writeValues fills, with 20 MiB free. It
 // returns the extensions of the files that still have the value.
-func eraseBehindLargeMemtable(t *testing.T, writeValues func(*pebbleStore)) (extensions []string) {
-	fs, secret := newQuotaFS(t), makeRandomBytes(1000)
+func eraseBehindLargeMemtable(t *testing.T, fs *quotaFS, writeValues func(*pebbleStore)) (extensions []string) {
+	secret := makeRandomBytes(1000)
 	store := fs.openStore(t, 0)
 	store.Set([]byte("s"), secret)
 	writeValues(store)
 	store.commitAndSync()
-	fs.setFreeBytes(20 * mebibyte)
+	fs.fillDisk(t, store, 20*mebibyte)
 	store.EraseRange([]byte("s"), []byte("t"))
 	expected := readContents(store)
 	store.runIdleTurns(time.Minute)
@@ -147,17 +152,13 @@ func TestFlushNeedsOnlyTheSpaceOfItsTable(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { require.Empty(t, eraseBehindLargeMemtable(t, writeValues)) })
+			synctest.Test(t, func(t *testing.T) { require.Empty(t, eraseBehindLargeMemtable(t, newQuotaFS(t), writeValues)) })
 		})
 	}
 }
 
 func TestErasureEndsBehindAFlushThatDoesNotFit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var symptom error
-		if extensions := eraseBehindLargeMemtable(t, func(store *pebbleStore) { store.fill("m", 25, mebibyte) }); len(extensions) > 0 {
-			symptom = fmt.Errorf("files with the extensions %v still have the erased value", extensions)
-		}
-		knownbug.ExpectFailure(t, symptom)
+		require.Empty(t, eraseBehindLargeMemtable(t, newReservingFS(t), func(store *pebbleStore) { store.fill("m", 25, mebibyte) }))
 	})
 }

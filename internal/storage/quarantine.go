@@ -41,6 +41,7 @@ type quarantine struct {
 	db        *pebble.DB
 	tables    tableDirectory
 	checksums *checksumFS
+	space     *spaceMeter
 	logger    *slog.Logger
 	// discardRequests has capacity 1. A quarantine cancels the pending request.
 	discardRequests chan struct{}
@@ -55,8 +56,8 @@ type quarantine struct {
 	recordKeys [][]byte
 }
 
-func newQuarantine(db *pebble.DB, tables tableDirectory, checksums *checksumFS, logger *slog.Logger) *quarantine {
-	return &quarantine{db: db, tables: tables, checksums: checksums, logger: logger, discardRequests: make(chan struct{}, 1)}
+func newQuarantine(db *pebble.DB, tables tableDirectory, checksums *checksumFS, space *spaceMeter, logger *slog.Logger) *quarantine {
+	return &quarantine{db: db, tables: tables, checksums: checksums, space: space, logger: logger, discardRequests: make(chan struct{}, 1)}
 }
 
 // loadRecords takes the records in damageKeys, in key order.
@@ -109,7 +110,7 @@ func (q *quarantine) ingestTable(name string) error {
 func (q *quarantine) isolateBlock(cause *blockError) error {
 	q.ingestMutex.Lock()
 	defer q.ingestMutex.Unlock()
-	work := &salvage{db: q.db, tables: q.tables}
+	work := &salvage{db: q.db, tables: q.tables, space: q.space}
 	for range maxIsolationCount {
 		if _, err := work.includeBlock(cause); err != nil || work.span.End == nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 const (
 	// maxDeletionFlushDelay is how long a range deletion stays in the memtable, where it frees nothing.
 	maxDeletionFlushDelay = time.Minute
+	// lowSpaceFlushDelay applies instead while the disk is low.
+	lowSpaceFlushDelay = time.Second
 	// The interval between passes doubles up to maxReclaimInterval while their compactions are aborted.
 	reclaimInterval    = 15 * time.Second
 	maxReclaimInterval = time.Minute
@@ -24,6 +27,9 @@ const (
 	// That writes at most two bytes for each one that it frees.
 	minGarbageBytes = 24 << 20
 	garbageDivisor  = 3
+	// On a low disk, 1/lowSpaceGarbageDivisor of the tables suffices, and each range of minLargeRangeBytes is compacted at once.
+	lowSpaceGarbageDivisor = 32
+	minLargeRangeBytes     = 1 << 20
 	// maxSampledRanges of a memtable's range deletions are measured.
 	maxSampledRanges = 512
 	// reclaimSliceTables are compacted at a time, so that the compactions which flushes need can run in between.
@@ -49,10 +55,55 @@ type reclaimer struct {
 	// garbageBytes estimates what the range deletions since the last pass have covered. Pebble's own
 	// estimate survives a restart, but omits level 0, so recountGarbage restores this one.
 	garbageBytes atomic.Uint64
+	space        *spaceMeter
+	// wakeups has a capacity of 1.
+	wakeups chan struct{}
+
+	mutex sync.Mutex
+	// largeRanges holds the large ones among those deletions, oldest first. Pebble has the first flushedCount.
+	largeRanges  []garbageRange
+	flushedCount int
+}
+
+type garbageRange struct {
+	disk.KeyRange
+	sizeBytes uint64
+}
+
+func newReclaimer(quarantine *quarantine, compactions *compactionLimitFS, space *spaceMeter) *reclaimer {
+	return &reclaimer{quarantine: quarantine, compactions: compactions, space: space, wakeups: make(chan struct{}, 1)}
+}
+
+// handleFlush follows the flush of the deletions of the last countGarbage.
+func (r *reclaimer) handleFlush() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.flushedCount = len(r.largeRanges)
+	if r.space.isLow.Load() && !r.compactions.isShortOfSpace() {
+		trySend(r.wakeups, struct{}{})
+	}
+}
+
+func (r *reclaimer) listFlushedRanges() []garbageRange {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.largeRanges[:r.flushedCount]
+}
+
+func (r *reclaimer) forgetRanges(count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.largeRanges, r.flushedCount = r.largeRanges[count:], r.flushedCount-count
 }
 
 // countGarbage precedes the flush of deleted.
-func (r *reclaimer) countGarbage(deleted rangeSet) { r.garbageBytes.Add(r.estimateBytes(deleted)) }
+func (r *reclaimer) countGarbage(deleted rangeSet) {
+	byteCount, largeRanges := r.estimateBytes(deleted)
+	r.garbageBytes.Add(byteCount)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.largeRanges = append(r.largeRanges, largeRanges...)
+}
 
 // recountGarbage counts the deletions that earlier runs have flushed to level 0.
 func (r *reclaimer) recountGarbage() {
@@ -63,26 +114,31 @@ func (r *reclaimer) recountGarbage() {
 		// A compaction may have deleted the table, and the scrub reports any damage.
 		_ = r.quarantine.tables.readDeletedRanges(uint64(info.BackingSSTNum), deleted)
 	}
-	r.garbageBytes.Add(max(r.estimateBytes(deleted), countedBytes) - countedBytes)
+	byteCount, _ := r.estimateBytes(deleted)
+	r.garbageBytes.Add(max(byteCount, countedBytes) - countedBytes)
 }
 
-func (r *reclaimer) estimateBytes(deleted rangeSet) (byteCount uint64) {
+func (r *reclaimer) estimateBytes(deleted rangeSet) (byteCount uint64, largeRanges []garbageRange) {
 	step := 1 + deleted.Len()/maxSampledRanges
 	for index := 0; index < deleted.Len(); index += step {
 		bounds, _ := deleted.GetAt(index)
 		// An estimate includes one block of each table even for an empty range. The flush reports any damage.
 		withEdges, _ := r.quarantine.db.EstimateDiskUsage(bounds.Start, bounds.End)
 		edges, _ := r.quarantine.db.EstimateDiskUsage(bounds.Start, bounds.Start)
-		byteCount += uint64(step) * (withEdges - min(edges, withEdges))
+		sizeBytes := withEdges - min(edges, withEdges)
+		if byteCount += uint64(step) * sizeBytes; sizeBytes >= minLargeRangeBytes {
+			// bounds points into the memtable.
+			largeRanges = append(largeRanges, garbageRange{disk.KeyRange{Start: slices.Clone(bounds.Start), End: slices.Clone(bounds.End)}, sizeBytes})
+		}
 	}
-	return byteCount
+	return byteCount, largeRanges
 }
 
 func (r *reclaimer) runPasses(ctx context.Context) error {
 	r.recountGarbage()
-	for interval := reclaimInterval; sleepFor(ctx, interval); {
+	for interval := reclaimInterval; r.waitForPass(ctx, interval); {
 		nextInterval := reclaimInterval
-		for _, runStep := range []func(context.Context) error{r.reclaimSpace, r.purgeRanges} {
+		for _, runStep := range []func(context.Context) error{r.reclaimLargeRanges, r.reclaimSpace, r.purgeRanges} {
 			if err := r.quarantine.retryOperation(func() error { return runStep(ctx) }); errors.Is(err, errCompactionAborted) {
 				nextInterval = min(2*interval, maxReclaimInterval)
 			} else if err != nil {
@@ -94,15 +150,41 @@ func (r *reclaimer) runPasses(ctx context.Context) error {
 	return nil
 }
 
+// waitForPass returns false when ctx ends.
+func (r *reclaimer) waitForPass(ctx context.Context, interval time.Duration) bool {
+	select {
+	case <-time.After(interval):
+	case <-r.wakeups:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func (r *reclaimer) reclaimLargeRanges(ctx context.Context) error {
+	for _, large := range r.listFlushedRanges() {
+		if !r.space.isLow.Load() {
+			break
+		}
+		if err := r.compactions.compactUntilAbort(ctx, r.quarantine.db, large.KeyRange); err != nil {
+			return err
+		}
+		r.forgetRanges(1)
+		r.garbageBytes.Add(-min(large.sizeBytes, r.garbageBytes.Load()))
+	}
+	return nil
+}
+
 func (r *reclaimer) reclaimSpace(ctx context.Context) error {
-	db, countedBytes := r.quarantine.db, r.garbageBytes.Load()
+	db, countedBytes, rangeCount := r.quarantine.db, r.garbageBytes.Load(), len(r.listFlushedRanges())
 	metrics := db.Metrics()
 	garbageBytes := max(countedBytes, metrics.Table.Garbage.RangeDeletionsBytesEstimate) + metrics.Table.Garbage.PointDeletionsBytesEstimate
-	if garbageBytes < max(minGarbageBytes, uint64(metrics.Total().TablesSize)/garbageDivisor) {
+	thresholdBytes := max(minGarbageBytes, uint64(metrics.Total().TablesSize)/garbageDivisor)
+	if r.space.isLow.Load() {
+		thresholdBytes = max(minLargeRangeBytes, uint64(metrics.Total().TablesSize)/lowSpaceGarbageDivisor)
+	}
+	if garbageBytes < thresholdBytes {
 		return nil
 	}
-	r.compactions.isReclaiming.Store(true)
-	defer r.compactions.isReclaiming.Store(false)
 	levels, _ := db.SSTables() // Only its options can make it fail.
 	ends := [][]byte{{0}}
 	for tables := range slices.Chunk(levels[len(levels)-1], reclaimSliceTables) {
@@ -115,6 +197,7 @@ func (r *reclaimer) reclaimSpace(ctx context.Context) error {
 		}
 	}
 	r.garbageBytes.Add(-countedBytes)
+	r.forgetRanges(rangeCount)
 	return nil
 }
 

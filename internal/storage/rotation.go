@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A memtable is flushed at memtableCacheRatio times Config.CacheBytes, up to maxMemtableBytes.
+	// A memtable is flushed at memtableCacheRatio times Config.CacheBytes, up to maxMemtableBytes and its share of the disk.
 	// Large ones save compactions, and only a busy node fills them.
 	memtableCacheRatio = 2
 	maxMemtableBytes   = 64 << 20
@@ -43,7 +43,10 @@ func (s *Store) isRotationDue() bool {
 		s.isActiveLarge = true
 		s.scheduleFlush(maxMemtableAge)
 	}
-	return byteCount >= s.memtableLimit || len(s.flushes) == 0 && !s.flushAt.IsZero() && time.Until(s.flushAt) <= 0
+	if s.space.isLow.Load() && s.active.deleted.Len() > 0 {
+		s.scheduleFlush(lowSpaceFlushDelay)
+	}
+	return int64(byteCount) >= s.space.memtableBytes || len(s.flushes) == 0 && !s.flushAt.IsZero() && time.Until(s.flushAt) <= 0
 }
 
 // rotateSegment seals the active memtable. Its flush starts when the log calls onSealed.

@@ -22,9 +22,10 @@ const maxSalvageBytes = 4 << 30
 type salvage struct {
 	db     *pebble.DB
 	tables tableDirectory
+	space  *spaceMeter
 	// span is empty until includeBlock has found a block that Pebble still uses.
 	span disk.KeyRange
-	// lost holds the parts of span that the last copySpan could not read.
+	// lost holds the parts of span that the last copySpan could not read or store.
 	lost []disk.KeyRange
 }
 
@@ -79,18 +80,28 @@ func (s *salvage) locateBlock(table *liveTable, offset int64) (disk.KeyRange, er
 }
 
 // copySpan writes the readable keys of the span. After a damaged block that makes the span start earlier,
-// it returns that block's error, and the caller starts again.
+// it returns that block's error, and the caller starts again. The copy takes at most half of the free space, and
+// the keys beyond that count as lost.
 func (s *salvage) copySpan(writer *sstable.Writer) error {
 	s.lost = nil
 	start, copiedBytes := s.span.Start, int64(0)
 	for next := start; bytes.Compare(next, s.span.End) < 0; {
 		failure := scanTables(s.db, disk.KeyRange{Start: next, End: s.span.End}, func(key, value []byte) error {
-			next = disk.NewPointRange(key).End
-			if copiedBytes += int64(len(key) + len(value)); copiedBytes > maxSalvageBytes {
+			previousBytes := copiedBytes
+			if copiedBytes += int64(len(key) + len(value)); copiedBytes/spaceCheckBytes != previousBytes/spaceCheckBytes {
+				if err := s.space.checkSpace(copiedBytes); err != nil {
+					return err
+				}
+			}
+			if next = disk.NewPointRange(key).End; copiedBytes > maxSalvageBytes {
 				return fmt.Errorf("%w: the damaged range %s holds more than %d bytes", ErrCorrupt, s.span, int64(maxSalvageBytes))
 			}
 			return writer.Set(key, value)
 		})
+		if errors.Is(failure, ErrDiskFull) {
+			s.addLostRange(disk.KeyRange{Start: next, End: s.span.End})
+			return nil
+		}
 		cause := findBlockError(failure)
 		if cause == nil {
 			return failure
@@ -102,14 +113,18 @@ func (s *salvage) copySpan(writer *sstable.Writer) error {
 		if bytes.Compare(end, next) <= 0 || !bytes.Equal(start, s.span.Start) {
 			return cause
 		}
-		if last := len(s.lost) - 1; last >= 0 && bytes.Equal(s.lost[last].End, next) {
-			s.lost[last].End = end
-		} else {
-			s.lost = append(s.lost, disk.KeyRange{Start: next, End: end})
-		}
+		s.addLostRange(disk.KeyRange{Start: next, End: end})
 		next = end
 	}
 	return nil
+}
+
+func (s *salvage) addLostRange(bounds disk.KeyRange) {
+	if last := len(s.lost) - 1; last >= 0 && bytes.Equal(s.lost[last].End, bounds.Start) {
+		s.lost[last].End = bounds.End
+	} else {
+		s.lost = append(s.lost, bounds)
+	}
 }
 
 // verifyEdges reads the keys on both sides of the span in each table that the excision will cut. Pebble

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/host"
 )
 
 // Config configures a Store.
@@ -41,6 +42,8 @@ type Config struct {
 	// OnFailure runs once, on any goroutine, after a failed write or damage that the store cannot confine. The
 	// operation that failed never returns, so the process must end.
 	OnFailure func(error)
+	// OnSpace, unless it is nil, receives each measurement of the disk, the first during Open. It must not block.
+	OnSpace func(host.DiskSpace)
 	// GetInterval paces compactions and erasures, as admission.Controller.GetInterval does. nil selects full speed.
 	GetInterval func(cost time.Duration) time.Duration
 	Logger      *slog.Logger
@@ -58,6 +61,8 @@ type Store struct {
 	lock        *pebble.Lock
 	checksums   *checksumFS
 	compactions *compactionLimitFS
+	reserve     *reserveFS
+	space       *spaceMeter
 
 	// active is the first of memtables, and segment is its part of the log.
 	active  *memtable
@@ -65,7 +70,6 @@ type Store struct {
 	// flushAt is the time to flush the active memtable, or zero while nothing requires that.
 	flushAt       time.Time
 	isActiveLarge bool
-	memtableLimit int
 	// uncommitted holds the records since the last Commit.
 	uncommitted []byte
 	// flushes has a channel for each other memtable, oldest first, that is closed when Pebble has it.
@@ -89,24 +93,33 @@ func Open(config Config) (*Store, error) {
 	if config.GetInterval == nil {
 		config.GetInterval = getUnpacedInterval
 	}
+	if config.OnSpace == nil {
+		config.OnSpace = func(host.DiskSpace) {}
+	}
 	lock, err := prepareDirectory(config.FS, config.Directory)
 	if err != nil {
 		return nil, describeFailure(config.Directory, err)
 	}
+	space, err := newSpaceMeter(config)
+	if err != nil {
+		return nil, errors.Join(describeFailure(config.Directory, err), lock.Close())
+	}
+	config.FS = space.reserve
 	fail := newFailureHandler(config)
 	s := &Store{
 		reader: reader{fail: fail}, lock: lock, log: newLogWriter(config, fail), checksums: &checksumFS{FS: failStopFS{config.FS, fail}},
-		cache: pebble.NewCache(config.CacheBytes), memtableLimit: int(min(memtableCacheRatio*config.CacheBytes, maxMemtableBytes)),
+		cache: pebble.NewCache(config.CacheBytes), reserve: space.reserve, space: space,
 	}
 	// Pebble holds its own reference.
 	defer s.cache.Unref()
 	ctx, cancel := context.WithCancel(context.Background())
 	s.opened, s.draining, s.stopGoroutines = make(chan struct{}), ctx.Done(), cancel
-	s.compactions = &compactionLimitFS{FS: s.checksums, directory: config.Directory, draining: s.draining, logger: config.Logger}
+	s.compactions = &compactionLimitFS{FS: s.checksums, directory: config.Directory, space: space, draining: s.draining, logger: config.Logger}
 	s.compactions.warnings.Interval = abortWarningInterval
 	fs, backgroundDamage := &yieldingFS{FS: s.compactions, getCompactionInterval: s.getCompactionInterval}, make(chan *blockError, 1)
 	options := buildOptions(config, fs, backgroundDamage, fail)
 	options.Cache, options.Lock = s.cache, lock
+	space.limitCompactions(options)
 	s.eraser = &eraser{
 		patcher: patcher{s.checksums, config.Directory}, pacer: pacer{getInterval: config.GetInterval},
 		compactions: s.compactions, releaseCache: s.emptyCache, requestCommit: s.requestCommit,
@@ -141,8 +154,8 @@ func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
 	if s.db, err = pebble.Open(tables.path, tables.options); err != nil {
 		return err
 	}
-	s.quarantine = newQuarantine(s.db, tables, s.checksums, logger)
-	s.flusher = &flusher{tables, s.quarantine, &reclaimer{quarantine: s.quarantine, compactions: s.compactions}}
+	s.space.db, s.quarantine = s.db, newQuarantine(s.db, tables, s.checksums, s.space, logger)
+	s.flusher = &flusher{tables, s.quarantine, newReclaimer(s.quarantine, s.compactions, s.space)}
 	if err := s.recoverSegments(found.unflushed); err != nil {
 		return errors.Join(err, s.db.Close())
 	}
@@ -152,13 +165,19 @@ func (s *Store) openTables(tables tableDirectory, logger *slog.Logger) error {
 	s.resumeErasures()
 	// The process that found these ranges may have ended before anyone saw its count.
 	s.checksums.errorCount.Add(uint64(len(s.ListDamage())))
-	return s.base.closeSpareIterator()
+	s.updateUnflushedBytes()
+	if err := s.ReserveFinalBytes(minFinalBytes); err != nil {
+		logger.Warn("no disk space is reserved for unstored y-websocket updates", "error", err)
+	}
+	return errors.Join(s.space.measureSpace(), s.base.closeSpareIterator())
 }
 
 func (s *Store) startGoroutines(ctx context.Context, backgroundDamage <-chan *blockError) {
 	s.eraser.db, s.eraser.quarantine, s.scrubber = s.db, s.quarantine, &scrubber{quarantine: s.quarantine}
 	serveQuarantine := func(ctx context.Context) error { return s.quarantine.serveRequests(ctx, backgroundDamage) }
-	for _, run := range []func(context.Context) error{s.eraser.runPasses, s.scrubber.runPasses, s.flusher.reclaimer.runPasses, serveQuarantine} {
+	for _, run := range []func(context.Context) error{
+		s.eraser.runPasses, s.scrubber.runPasses, s.flusher.reclaimer.runPasses, serveQuarantine, s.space.serveRequests,
+	} {
 		s.goroutines.Go(func() {
 			if err := run(ctx); ctx.Err() == nil {
 				s.fail.check(err)
@@ -213,6 +232,7 @@ func (s *Store) Commit(syncID uint64) {
 	if len(s.erasures.running) > 0 {
 		s.serveEraser()
 	}
+	s.updateUnflushedBytes()
 	target := s.segment
 	var onSealed func()
 	if s.isRotationDue() {
@@ -226,6 +246,17 @@ func (s *Store) Commit(syncID uint64) {
 		s.startErasures()
 	}
 }
+
+func (s *Store) updateUnflushedBytes() {
+	byteCount := 0
+	for _, table := range s.memtables {
+		byteCount += table.countBytes()
+	}
+	s.space.setUnflushedBytes(int64(byteCount))
+}
+
+// GetFS returns the file system on which other files of the directory may use the reserve.
+func (s *Store) GetFS() vfs.FS { return s.reserve }
 
 // ListDamage implements host.Quarantine.
 func (s *Store) ListDamage() []disk.KeyRange { return s.quarantine.listDamage() }

@@ -27,7 +27,7 @@ type sizedFS struct {
 }
 
 func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: fs.freeBytes}, nil
+	return vfs.DiskUsage{AvailBytes: fs.freeBytes, TotalBytes: 1 << 40}, nil
 }
 
 type pebbleStore struct {
@@ -42,8 +42,12 @@ type pebbleStore struct {
 
 func tryOpenStore(t require.TestingT, fs vfs.FS, directory string, cacheBytes int64) (s *pebbleStore, err error) {
 	s = &pebbleStore{t: t, fs: fs, cacheBytes: cacheBytes, syncIDs: make(chan uint64, 1<<12), failures: make(chan error, 1)}
+	storeFS := fs
+	if _, hasQuota := fs.(*quotaFS); !hasQuota {
+		storeFS = sizedFS{fs, 1 << 30}
+	}
 	s.Store, err = storage.Open(storage.Config{
-		Directory: directory, FS: sizedFS{fs, 1 << 30}, CacheBytes: cacheBytes, Logger: slog.New(slog.DiscardHandler),
+		Directory: directory, FS: storeFS, CacheBytes: cacheBytes, Logger: slog.New(slog.DiscardHandler),
 		OnFailure: func(err error) { s.failures <- err },
 		OnSync: func(syncID uint64, _ time.Duration) {
 			if syncID != 0 {

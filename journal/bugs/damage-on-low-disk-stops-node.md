@@ -1,4 +1,4 @@
-# A damaged block on a nearly full disk stops the node (open)
+# A damaged block on a nearly full disk stops the node
 
 **Found by** a model acting as an independent tester.
 
@@ -9,3 +9,7 @@
 **Fix.** None was tried.
 
 **Test.** `TestDamagedBlockOnANearlyFullDiskDoesNotStopTheStore` is expected to fail.
+
+## Outcome
+
+The copy uses the [reserve](../decisions/disk-reserve.md), and takes at most half of the free space. The keys beyond that count as lost, so their replica is quarantined too. The test passes.

@@ -40,3 +40,7 @@ acknowledged edits, and the file system of the power-loss tests cannot model tha
 
 In `internal/storage/low_space_erasure_test.go`: `TestLargeRangeIsErasedWithoutSpaceForItsCompaction` and
 `TestErasureThatNeedsSpaceKeepsNewValuesAndBlocksNoOther`. `TestSpaceReturnsWhenLevel0HasMoreLiveDataThanTheFreeSpace` is expected to fail.
+
+## Outcome
+
+The [reserve](../decisions/disk-reserve.md) holds the space of that compaction, and the test passes.

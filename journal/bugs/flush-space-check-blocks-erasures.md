@@ -36,3 +36,7 @@ A node that stops in the seconds before such a flush, with less than 32 MiB free
 ## Tests
 
 In `internal/storage/low_space_erasure_test.go`: `TestFlushNeedsOnlyTheSpaceOfItsTable`. `TestErasureEndsBehindAFlushThatDoesNotFit` is expected to fail.
+
+## Outcome
+
+The [reserve](../decisions/disk-reserve.md) holds the space of that flush, and the test passes.

@@ -42,3 +42,5 @@ a stop now lifts that limit and reads until the client has closed or been silent
 
 [One durable queue](../decisions/pending-y-websocket-updates.md) writes the updates when their connection closes, and a node without space for it refuses writers. `TestUpdateThatExceedsTheReserveSurvivesAStopOnAFullDisk` passes.
 The loss remains if the disk fills between the start of the connection and its end, for which `TestLargeUpdateThatTheStoreCannotWriteSurvivesAStop` is expected to fail.
+
+The queue now writes into the store's [reserve](../decisions/disk-reserve.md), and the first writer raises the space for the last save to the 32 MiB that its admission checks. That test passes too.

@@ -15,7 +15,6 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/harness/emulation"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/launcher"
 	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
@@ -43,7 +42,7 @@ func TestUpdateThatTheStoreCannotWriteSurvivesInTheReserve(t *testing.T) {
 func TestLargeUpdateThatTheStoreCannotWriteSurvivesAStop(t *testing.T) {
 	t.Parallel()
 	// The disk is full before the update arrives, so the node cannot queue it if it closes the connection first.
-	knownbug.ExpectFailure(t, checkUpdateWithFaults(t, strings.Repeat("x", 1<<20), fillDisk, stopOnFullDisk))
+	require.NoError(t, checkUpdateWithFaults(t, strings.Repeat("x", 1<<20), fillDisk, stopOnFullDisk))
 }
 
 func TestSmallUpdateSurvivesInTheReserveBesideOneThatExceedsIt(t *testing.T) {

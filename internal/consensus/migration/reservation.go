@@ -9,6 +9,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
@@ -139,7 +140,9 @@ func (m *Migrator) admitReplica(key string, request *wire.Reserve, done func(err
 		return nil
 	}
 	if slices.ContainsFunc(request.Holders, func(node *wire.Node) bool { return node.Name == m.env.Self.Name }) {
-		if isOwner {
+		if isOwner && m.links.Self().GetDiskPressure() > host.GetDepartureLimit(request.SizeBytes) {
+			done(errNoDiskSpace)
+		} else if isOwner {
 			m.ingress.enqueueRequest(&throttleRequest{cost: ownerCost, check: check, priority: request.Priority, done: done})
 		} else {
 			done(nil)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -31,6 +32,8 @@ type leadership struct {
 	configurationIndex uint64
 	// hasChanged is set from markChanged until the end of the turn.
 	hasChanged bool
+	// pressuredWriteAt is the time of a recent AdmitWrite, or 0 if there was none.
+	pressuredWriteAt time.Duration
 }
 
 // IsOwner reports whether the replica leads the group and has committed in its epoch.

@@ -37,7 +37,8 @@ func convertMessage(source *raft.Message) *outgoingMessage {
 func (s *sender) IsLarge(sizeBytes int) bool { return link.IsLarge(sizeBytes) }
 
 func (s *sender) IsSaturated(replicaID uint64, sizeBytes int) bool {
-	return s.chooseQueue(s.replica.endpoints.findByID(replicaID)).IsFull(sizeBytes)
+	recipient := s.replica.endpoints.findByID(replicaID)
+	return s.chooseQueue(recipient).IsFull(sizeBytes) || s.isHeldForDisk(recipient, sizeBytes)
 }
 
 // isCatchingUp reports whether recipient lacks committed entries, and the other voters commit without it.
@@ -154,13 +155,18 @@ func (s *sender) awaitCapacity(throttled raft.ThrottledAppend) {
 	if s.isCatchingUp(recipient) {
 		r.engine.lag.watchMember(r, recipient)
 	}
-	s.chooseQueue(recipient).AwaitCapacity(throttled.SizeBytes, func() {
+	resume := func() {
 		// The term or the membership may have ended meanwhile.
 		if progress := leader.FindProgress(throttled.To); progress != nil && r.core.Leader() == leader {
 			leader.EndThrottle(progress)
 			r.drainOutbox()
 		}
-	})
+	}
+	if s.isHeldForDisk(recipient, throttled.SizeBytes) {
+		r.engine.env.Clock.Schedule(heldAppendInterval, resume)
+	} else {
+		s.chooseQueue(recipient).AwaitCapacity(throttled.SizeBytes, resume)
+	}
 }
 
 // sendHeartbeat does nothing unless the replica leads and recipient is a member.

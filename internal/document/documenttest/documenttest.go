@@ -142,14 +142,16 @@ func (l *memoryLog) applyNext() {
 	}
 }
 
-func (l *memoryLog) Term() uint64                            { return l.term }
-func (l *memoryLog) Configuration() *wire.Configuration      { return &l.configuration }
-func (l *memoryLog) History() (historyID, generation uint64) { return 1, 0 }
-func (l *memoryLog) ScheduleFlush()                          {}
-func (l *memoryLog) StoredAt() []string                      { return nil }
-func (l *memoryLog) NoteControlEntry(uint64)                 {}
-func (l *memoryLog) AppliedRange() (first, last uint64)      { return l.firstIndex, uint64(l.appliedCount) }
-func (l *memoryLog) TruncateLog(index uint64)                { l.firstIndex, l.isCheckpointDue = index+1, true }
+func (l *memoryLog) Term() uint64                             { return l.term }
+func (l *memoryLog) Configuration() *wire.Configuration       { return &l.configuration }
+func (l *memoryLog) History() (historyID, generation uint64)  { return 1, 0 }
+func (l *memoryLog) ScheduleFlush()                           {}
+func (l *memoryLog) StoredAt() []string                       { return nil }
+func (l *memoryLog) NoteControlEntry(uint64)                  {}
+func (l *memoryLog) HasDiskPressure() bool                    { return false }
+func (l *memoryLog) AdmitWrite(host.DiskPressure) *wire.Error { return nil }
+func (l *memoryLog) AppliedRange() (first, last uint64)       { return l.firstIndex, uint64(l.appliedCount) }
+func (l *memoryLog) TruncateLog(index uint64)                 { l.firstIndex, l.isCheckpointDue = index+1, true }
 
 func (l *memoryLog) Propose(command []byte) uint64 {
 	l.entries = append(l.entries, &wire.Entry{Index: uint64(len(l.entries) + 1), Term: l.term, Data: command})

@@ -357,7 +357,7 @@ type Hello struct {
 	Dialled bool `protobuf:"varint,11,opt,name=dialled,proto3" json:"dialled,omitempty"`
 	// Some of the sender's replicas have not recovered yet (I8).
 	Recovering bool `protobuf:"varint,15,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	// Rises with each change of cluster_id, disk_stalled, recovering or stopping. Hellos on two connections
+	// Rises with each change of cluster_id, disk_stalled, disk_pressure, recovering or stopping. Hellos on two connections
 	// may arrive in either order.
 	StateVersion uint64 `protobuf:"varint,16,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// How many of the resets were gaps in the frames of the receiver's boot. Unlike other resets,
@@ -376,8 +376,10 @@ type Hello struct {
 	// The cluster versions that the sender supports. Release 0.3.0 sends neither, and supports only 4.
 	MinClusterVersion uint32 `protobuf:"varint,20,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
 	MaxClusterVersion uint32 `protobuf:"varint,21,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sender's host.DiskPressure.
+	DiskPressure  uint32 `protobuf:"varint,300,opt,name=disk_pressure,json=diskPressure,proto3" json:"disk_pressure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -557,6 +559,13 @@ func (x *Hello) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Hello) GetDiskPressure() uint32 {
+	if x != nil {
+		return x.DiskPressure
+	}
+	return 0
+}
+
 // BulkAcknowledgement acknowledges a frame of a bulk connection. The control connection carries
 // it, where it cannot wait behind a large frame.
 type BulkAcknowledgement struct {
@@ -646,7 +655,7 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\x12claimed_cluster_id\x18\x02 \x01(\x06R\x10claimedClusterId\x12,\n" +
 	"\x12receiver_is_member\x18\x03 \x01(\bR\x10receiverIsMember\x122\n" +
 	"\x05entry\x18\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05entry\x12+\n" +
-	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\xe0\x05\n" +
+	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\x86\x06\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12(\n" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
@@ -674,7 +683,8 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\x17domain_predates_upgrade\x18\x12 \x01(\bR\x15domainPredatesUpgrade\x12\x1a\n" +
 	"\bstopping\x18\x13 \x01(\bR\bstopping\x12.\n" +
 	"\x13min_cluster_version\x18\x14 \x01(\rR\x11minClusterVersion\x12.\n" +
-	"\x13max_cluster_version\x18\x15 \x01(\rR\x11maxClusterVersion\"A\n" +
+	"\x13max_cluster_version\x18\x15 \x01(\rR\x11maxClusterVersion\x12$\n" +
+	"\rdisk_pressure\x18\xac\x02 \x01(\rR\fdiskPressure\"A\n" +
 	"\x13BulkAcknowledgement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"

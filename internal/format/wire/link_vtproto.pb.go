@@ -133,6 +133,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Stopping = m.Stopping
 	r.MinClusterVersion = m.MinClusterVersion
 	r.MaxClusterVersion = m.MaxClusterVersion
+	r.DiskPressure = m.DiskPressure
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -482,6 +483,13 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskPressure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskPressure))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.MaxClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
@@ -880,6 +888,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.MaxClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
+	}
+	if m.DiskPressure != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskPressure))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2089,6 +2100,25 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskPressure", wireType)
+			}
+			m.DiskPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskPressure |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

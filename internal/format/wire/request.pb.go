@@ -3432,8 +3432,10 @@ type Error struct {
 	FollowsEarlierAttempt bool `protobuf:"varint,18,opt,name=follows_earlier_attempt,json=followsEarlierAttempt,proto3" json:"follows_earlier_attempt,omitempty"`
 	// For CLIENT_SEQ_GAP, from release 0.3.0 only: the client must get CLIENT_ID_TAKEN instead.
 	MayBeForeignQueue bool `protobuf:"varint,19,opt,name=may_be_foreign_queue,json=mayBeForeignQueue,proto3" json:"may_be_foreign_queue,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For OVERLOADED: the replicas lack the disk space for the write.
+	IsDiskFull    bool `protobuf:"varint,300,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -3532,6 +3534,13 @@ func (x *Error) GetFollowsEarlierAttempt() bool {
 func (x *Error) GetMayBeForeignQueue() bool {
 	if x != nil {
 		return x.MayBeForeignQueue
+	}
+	return false
+}
+
+func (x *Error) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
 	}
 	return false
 }
@@ -4037,7 +4046,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vfence_count\x18\x05 \x01(\x04R\n" +
 	"fenceCount\x12%\n" +
-	"\x0esnapshot_index\x18\x06 \x01(\x04R\rsnapshotIndex\"\x92\x03\n" +
+	"\x0esnapshot_index\x18\x06 \x01(\x04R\rsnapshotIndex\"\xb5\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -4049,7 +4058,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"size_bytes\x18\x10 \x01(\x04R\tsizeBytes\x12.\n" +
 	"\x13deletion_request_id\x18\x11 \x01(\x06R\x11deletionRequestId\x126\n" +
 	"\x17follows_earlier_attempt\x18\x12 \x01(\bR\x15followsEarlierAttempt\x12/\n" +
-	"\x14may_be_foreign_queue\x18\x13 \x01(\bR\x11mayBeForeignQueue\"\xc6\x02\n" +
+	"\x14may_be_foreign_queue\x18\x13 \x01(\bR\x11mayBeForeignQueue\x12!\n" +
+	"\fis_disk_full\x18\xac\x02 \x01(\bR\n" +
+	"isDiskFull\"\xc6\x02\n" +
 	"\bInterest\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +

@@ -1035,6 +1035,7 @@ func (m *Error) CloneVT() *Error {
 	r.DeletionRequestId = m.DeletionRequestId
 	r.FollowsEarlierAttempt = m.FollowsEarlierAttempt
 	r.MayBeForeignQueue = m.MayBeForeignQueue
+	r.IsDiskFull = m.IsDiskFull
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4072,6 +4073,18 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiskFull {
+		i--
+		if m.IsDiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.MayBeForeignQueue {
 		i--
 		if m.MayBeForeignQueue {
@@ -5547,6 +5560,9 @@ func (m *Error) SizeVT() (n int) {
 		n += 3
 	}
 	if m.MayBeForeignQueue {
+		n += 3
+	}
+	if m.IsDiskFull {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -12833,6 +12849,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeForeignQueue = bool(v != 0)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,6 +38,7 @@ var statusByCode = map[string]int{
 	protocol.CodeEditTooLarge:        http.StatusRequestEntityTooLarge,
 	protocol.CodeDocumentTooLarge:    http.StatusRequestEntityTooLarge,
 	protocol.CodePresenceTooLarge:    http.StatusRequestEntityTooLarge,
+	protocol.CodeDiskFull:            http.StatusInsufficientStorage,
 	protocol.CodeOverloaded:          http.StatusTooManyRequests,
 }
 
@@ -62,6 +63,9 @@ func FromWire(failure *wire.Error) *protocol.Error {
 	code := strings.ToLower(strings.TrimPrefix(failure.Code.String(), "ERROR_CODE_"))
 	if failure.Code == wire.ErrorCode_ERROR_CODE_REDIRECT || failure.Code == wire.ErrorCode_ERROR_CODE_FENCED {
 		code = protocol.CodeUnavailable
+	}
+	if failure.IsDiskFull {
+		code = protocol.CodeDiskFull
 	}
 	converted := protocol.NewError(code, "%s", failure.Message)
 	converted.Seq, converted.NextClientSeq = failure.Seq, failure.NextClientSeq

@@ -69,7 +69,7 @@ func (d *diskFS) Remove(path string) error {
 
 func (d *diskFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := d.FS.GetDiskUsage(path)
-	if d.checkSpace(path) != nil {
+	if d.checkSpace(path) != nil || d.emulator.faults.Load().isDiskLow {
 		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
 	}
 	return usage, err

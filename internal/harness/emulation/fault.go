@@ -21,6 +21,8 @@ type Fault struct {
 	ClockOffset time.Duration `json:"clock_offset_ns,omitzero"`
 	// DiskFull makes writes fail with ENOSPC.
 	DiskFull bool `json:"disk_full,omitzero"`
+	// DiskLow reports no free space, but lets writes succeed, as they do in the node's reserve.
+	DiskLow bool `json:"disk_low,omitzero"`
 }
 
 // AffectsLinks reports whether nodes other than the targets need to know the fault.
@@ -30,7 +32,7 @@ func (f Fault) AffectsLinks() bool { return f.Isolate || f.LinkDelay != 0 }
 type faultSet struct {
 	links                  []linkFault
 	syncDelay, clockOffset time.Duration
-	isDiskFull             bool
+	isDiskFull, isDiskLow  bool
 }
 
 type linkFault struct {
@@ -48,6 +50,7 @@ func newFaultSet(faults []Fault, nodeName string) *faultSet {
 			set.syncDelay += fault.SyncDelay
 			set.clockOffset += fault.ClockOffset
 			set.isDiskFull = set.isDiskFull || fault.DiskFull
+			set.isDiskLow = set.isDiskLow || fault.DiskLow
 		}
 	}
 	return set

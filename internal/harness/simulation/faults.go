@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
 )
 
 // fault is a kind of failure.
@@ -50,6 +51,7 @@ var disturbances = []weighted[fault]{
 	{2, fault{"flapping", (*injector).flapFault}},
 	{2, fault{"slow_link", (*injector).slowLinks}},
 	{2, fault{"slow_disk", (*injector).slowDisks}},
+	{2, fault{"full_disk", (*injector).fillDisks}},
 	{2, fault{"hung_disk", onEachNode(func(node *world.Node) { node.Disk.SetHung(true) }, func(node *world.Node) {
 		node.Disk.SetHung(false)
 	})}},
@@ -241,6 +243,14 @@ func (n *injector) slowDisks(targets []*world.Node) func() {
 	return onEachNode(
 		func(node *world.Node) { node.Disk.SetExtraDelay(delay) },
 		func(node *world.Node) { node.Disk.SetExtraDelay(0) })(n, targets)
+}
+
+// fillDisks ends early at a node that restarts.
+func (n *injector) fillDisks(targets []*world.Node) func() {
+	pressure := host.PressureCritical - host.DiskPressure(n.Random.IntN(5))
+	return onEachNode(
+		func(node *world.Node) { testbed.SetDiskPressure(node, pressure) },
+		func(node *world.Node) { testbed.SetDiskPressure(node, host.PressureNone) })(n, targets)
 }
 
 func (n *injector) skewClocks(targets []*world.Node) func() {

@@ -76,6 +76,9 @@ type bootTracker struct {
 // IsStopping reports whether the peer has said that it is about to stop.
 func (p *Peer) IsStopping() bool { return p.boot.isStopping }
 
+// GetDiskPressure returns the pressure that the peer has last reported.
+func (p *Peer) GetDiskPressure() host.DiskPressure { return p.diskPressure }
+
 // duplicateCheck holds another boot's connection while the current boot is probed. An answer means
 // that two processes have one name, and the newcomer is refused. Otherwise it is a restart.
 type duplicateCheck struct {

@@ -3,6 +3,7 @@ package link
 import (
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 )
 
 // WireVersion is the version of the protocol between nodes. Other versions are refused, so a change that
@@ -15,7 +16,7 @@ func (c *connection) buildHello() *wire.Hello {
 		WireVersion: WireVersion, Node: m.env.Self, BootId: m.env.BootID, ClusterId: m.clusterID,
 		Bulk: c.isBulk(), Rank: c.rank, Dialled: c.address != "", DiskStalled: m.disk.IsStalled(), Recovering: m.self.boot.isRecovering,
 		StateVersion: m.self.boot.stateVersion, StartCount: m.localBoot.bootEntry.Version, Inquiry: c.kind == kindInquiry,
-		DomainPredatesUpgrade: m.joiner.HasUpgradedDomain(), Stopping: m.self.boot.isStopping,
+		DomainPredatesUpgrade: m.joiner.HasUpgradedDomain(), Stopping: m.self.boot.isStopping, DiskPressure: uint32(m.self.diskPressure),
 		MinClusterVersion: uint32(version.MinCluster), MaxClusterVersion: uint32(m.env.GetMaxClusterVersion()),
 	}
 	if p := c.peer; p != nil {
@@ -77,6 +78,7 @@ func (p *Peer) applyState(c *connection, hello *wire.Hello) {
 	}
 	p.boot.stateVersion = hello.StateVersion
 	p.boot.isRecovering, p.boot.isStopping = hello.Recovering, hello.Stopping
+	p.diskPressure = host.DiskPressure(min(hello.DiskPressure, uint32(host.PressureCritical)))
 	p.setDiskStalled(hello.DiskStalled)
 }
 

@@ -137,6 +137,14 @@ func (m *Manager) SetRecovering(isRecovering bool) {
 	}
 }
 
+// SetDiskPressure tells the peers how short of space this node's disk is.
+func (m *Manager) SetDiskPressure(pressure host.DiskPressure) {
+	if pressure != m.self.diskPressure {
+		m.self.diskPressure = pressure
+		m.announceState()
+	}
+}
+
 // AnnounceStop tells the peers that this node is about to stop.
 func (m *Manager) AnnounceStop() {
 	m.self.boot.isStopping = true

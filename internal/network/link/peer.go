@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/reachability"
 )
@@ -16,6 +17,8 @@ type Peer struct {
 	control    *connection
 	watchCount int
 	isAvoided  bool
+	// diskPressure is from the newest hello.
+	diskPressure host.DiskPressure
 	// refusal is why the last connection was refused, by either end, at refusedAt. A later failure of a dial clears it.
 	refusal   error
 	refusedAt time.Duration

@@ -46,10 +46,8 @@ type DiskSpace uint8
 // The levels of disk space.
 const (
 	SpaceAmple DiskSpace = iota
-	// SpaceLow takes no new replicas.
+	// SpaceLow takes no new replicas, and its largest growing documents leave it.
 	SpaceLow
-	// SpaceCritical has its replicas moved to other nodes.
-	SpaceCritical
 	// SpaceExhausted has only its reserve left, so its documents must not grow.
 	SpaceExhausted
 )

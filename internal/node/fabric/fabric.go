@@ -191,6 +191,7 @@ func (f *Fabric) Flush() {
 func (f *Fabric) updateLocalState() {
 	f.links.SetRecovering(f.engine.Statistics().RecoveringReplicas > 0)
 	f.overlay.SetFull(f.isFull())
+	f.overlay.SetDiskSpace(f.describeDiskSpace())
 	if !f.hasSeenFinalization && f.env.ClusterVersion.IsFinalized() {
 		f.hasSeenFinalization = true
 		f.env.Clock.Schedule(host.NextTurnDelay, f.handleFinalization)
@@ -236,6 +237,30 @@ func (f *Fabric) SetDiskLow(isLow bool) { f.isDiskLow = isLow }
 func (f *Fabric) SetSpareDiskBytes(spareBytes int64) {
 	f.SetDiskLow(spareBytes < 0)
 	f.migrator.SetSpareDiskBytes(spareBytes)
+}
+
+// SetDiskSpace records a measurement of the disk.
+func (f *Fabric) SetDiskSpace(space host.DiskSpace) {
+	previous := f.links.Self().GetDiskPressure()
+	pressure := space.GetPressure(previous)
+	if pressure > previous && (previous == host.PressureNone || pressure >= host.PressureExhausted) {
+		f.env.Logger.Warn("waiting for free disk space: documents leave this node or stop growing on it, the largest first",
+			"free_bytes", space.FreeBytes, "reserve_bytes", space.ReserveBytes, "pressure", pressure)
+	}
+	f.links.SetDiskPressure(pressure)
+	f.SetSpareDiskBytes(space.GetSpareBytes())
+	f.SetDiskLow(pressure != host.PressureNone)
+}
+
+func (f *Fabric) describeDiskSpace() overlay.DiskSpace {
+	switch {
+	case f.links.Self().GetDiskPressure() >= host.PressureExhausted:
+		return overlay.SpaceExhausted
+	case f.isDiskLow:
+		return overlay.SpaceLow
+	default:
+		return overlay.SpaceAmple
+	}
 }
 
 // Initialize creates the cluster unless it exists.

@@ -75,6 +75,9 @@ func (readOnlyLog) ScheduleFlush()          {}
 func (readOnlyLog) StoredAt() []string      { return nil }
 func (readOnlyLog) TruncateLog(uint64)      {}
 func (readOnlyLog) NoteControlEntry(uint64) {}
+func (readOnlyLog) HasDiskPressure() bool   { return false }
+
+func (readOnlyLog) AdmitWrite(host.DiskPressure) *wire.Error { return nil }
 
 func (readOnlyLog) ReplyWhenConfirmed(reply func(*wire.Response), build func() *wire.Response) {
 	reply(build())

@@ -133,8 +133,8 @@ func (r *Repairer) canShrink(replica *replication.Replica, voters []*wire.Node) 
 		slices.ContainsFunc(location.RankMembers(replica.Record()), isRetiring)
 }
 
-// isRetiring reports whether an operator is taking the node of member out of the cluster.
+// isRetiring reports whether an operator is taking the node of member out of the cluster, or its disk is too full for the document.
 func (r *Repairer) isRetiring(replica *replication.Replica, member *wire.Member) bool {
 	status := replica.MemberStatus(member.ReplicaId)
-	return status.IsDraining || status.Peer.IsSelf() && r.isDraining() || r.Membership.IsLost(member.Node)
+	return status.IsDraining || status.Peer.IsSelf() && r.isDraining() || r.Membership.IsLost(member.Node) || replica.ShouldLeaveDisk(status.Peer)
 }

@@ -101,6 +101,13 @@ func (l *localAppends) handleResponse(ended *localAppend, response *wire.Respons
 		l.router.routeRequest(ended.key, &ended.pendingRequest)
 		return
 	}
+	if response.Error.GetIsDiskFull() {
+		// The route repeats it, while the document gets an owner or replicas with space.
+		l.removeAppend(ended)
+		ended.recordFailure(response)
+		l.router.routeRequest(ended.key, &ended.pendingRequest)
+		return
+	}
 	l.router.statistics.RequestsByForwards[0]++
 	l.answerAppend(ended, response)
 }

@@ -78,7 +78,7 @@ func Open(ctx context.Context, config Config) (*Queue, error) {
 
 // AdmitWriter refuses a new y-websocket writer if the queue may have no space for what that leaves behind.
 func (q *Queue) AdmitWriter() *protocol.Error {
-	if err := q.table.CheckSpace(writerSpaceBytes); err != nil {
+	if err := q.table.ReserveSpace(writerSpaceBytes); err != nil {
 		return protocol.NewError(protocol.CodeUnavailable, "the node has no disk space for unstored updates: %v", err)
 	}
 	if count := q.CountEntries(); count >= maxEntryCount {

@@ -29,6 +29,8 @@ type Store interface {
 	Sync(ctx context.Context) error
 	// CheckSpace fails unless sizeBytes can be written without the risk of filling the disk, which ends the process.
 	CheckSpace(sizeBytes int) error
+	// ReserveSpace is CheckSpace that also lets the process save sizeBytes when it ends, even if the disk has filled by then.
+	ReserveSpace(sizeBytes int) error
 }
 
 // table is disk.TablePendingUpdates. An entry's header has its lowest key and is written last, so an

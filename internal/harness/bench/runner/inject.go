@@ -137,6 +137,8 @@ func (f *activeFault) buildEmulatedFault() (fault emulation.Fault, isEmulated bo
 		fault.SyncDelay = f.GetDelay()
 	case scenario.DiskFull:
 		fault.DiskFull = true
+	case scenario.DiskLow:
+		fault.DiskLow = true
 	case scenario.ClockSkew:
 		fault.ClockOffset = f.Offset.Duration
 	default:

@@ -169,6 +169,7 @@ const (
 	Slow      FaultKind = "slow"
 	SlowDisk  FaultKind = "slow-disk"
 	DiskFull  FaultKind = "disk-full"
+	DiskLow   FaultKind = "disk-low"
 	ClockSkew FaultKind = "clock-skew"
 	Wipe      FaultKind = "wipe"
 	Rollback  FaultKind = "rollback"
@@ -178,7 +179,7 @@ const (
 
 // FaultKinds lists every FaultKind.
 var FaultKinds = []FaultKind{
-	Crash, PowerLoss, Pause, Isolate, Slow, SlowDisk, DiskFull, ClockSkew, Wipe, Rollback, Destroy, Restart,
+	Crash, PowerLoss, Pause, Isolate, Slow, SlowDisk, DiskFull, DiskLow, ClockSkew, Wipe, Rollback, Destroy, Restart,
 }
 
 // Scope is how much of the cluster one target of a fault is.

@@ -133,6 +133,9 @@ func (s *Store) Sync(ctx context.Context) error {
 	})
 }
 
+// ReserveSpace implements pending.Store.
+func (s *Store) ReserveSpace(sizeBytes int) error { return s.CheckSpace(sizeBytes) }
+
 // CheckSpace implements pending.Store.
 func (s *Store) CheckSpace(sizeBytes int) error {
 	s.mutex.Lock()
