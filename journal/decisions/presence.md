@@ -25,3 +25,28 @@ therefore stay for 3.5 s. With the first value, 2 s, the audit saw cursors vanis
 
 A fixed delay at each of up to five feeds would add up. So a feed sends a change at once and merges those that follow for 20 ms, or for as long
 as the last flush takes at 32 MB/s. In the test, 1,000 changes in a second reach an observer as at most 52.
+
+## Crowds
+
+3,000 viewers that each set 40 bytes took 930 MiB and caused up to 65 false failovers. One flush built every session's copy of every change, in one turn.
+The total is quadratic by nature: 10,000 sessions are due 7.5 GB.
+
+| Option | Result |
+|---|---|
+| Show each session at most some hundred states | Not built. It narrows the promise, and no rule picks the right ones |
+| Share one encoding between sessions | Not built. Memory is linear only while all read equally fast, and the turn stays long |
+| One log of latest states, with a cursor for each recipient (`serving/broadcast`) | Chosen, for native sessions and y-websocket rooms alike |
+
+The log delivers 128 KiB in one event, at 32 MiB/s, and skips a connection whose earlier output waits.
+
+10,000 connections set their state at once, at a node with two cores, and their document got an edit each second. The table has the ack p99 of ten other documents
+in the first 2 s, which was 10 to 16 ms without the crowd. Each cell is one run on a shared machine, and each row adds to the one above.
+
+| Change | Native | y-websocket |
+|---|---|---|
+| The log | 175 ms | 271 ms |
+| A burst of readable sockets queues behind typists at once, and not only when the delay has risen | 101 ms | 146 to 415 ms |
+| An edge with nothing to send no longer lists the whole table in each flush; a session without edits sets its presence and closes in the class Read | 35 ms | 56 ms |
+
+The peak memory was 217 and 256 MiB, and no run had a failover. We first blamed the socket readers for all of the delay, and tried two dispatchers before a profile
+showed the listing, which took half of the node's CPU time. When the 10,000 y-websocket writers leave together, the p99 is still 170 ms.

@@ -1,7 +1,6 @@
 package capacity
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 // readerBatchSize readers are woken together.
 const readerBatchSize = 16
 
-// readerQueue holds the readers whose client sockets have become readable while the node is short of CPU.
+// readerQueue holds the readers whose client sockets have become readable while the node is short of CPU, or in a burst.
 //
 // Go would run them all before it polls the network again, and with 10,000 clients that takes a second.
 // Each step of a commit would wait for such a round, and so would the peers' probes and the admin port.
@@ -54,7 +53,9 @@ func (g *Gate) WaitToRead(class admission.Class) (wait time.Duration) {
 }
 
 func (g *Gate) mustQueueReader(class admission.Class) bool {
-	return g.IsShortOfCPU() || g.getReaderWait(class) > 0
+	// A crowd's sockets become readable faster than the delay can show it.
+	isBurst := class > admission.Edit && g.Tasks.CountWaiting() >= readerBatchSize
+	return isBurst || g.IsShortOfCPU() || g.getReaderWait(class) > 0
 }
 
 func (g *Gate) queueReader(class admission.Class, read func()) {
@@ -71,8 +72,11 @@ func (g *Gate) queueReader(class admission.Class, read func()) {
 func (g *Gate) dispatchReaders() {
 	// The first pause lets all the other readable sockets join the queue.
 	nonblocking.Yield()
+	started := make(chan struct{})
 	for slice := nonblocking.StartTimeSlice(timeouts.BusyDelay); g.wakeReaders(); slice.YieldIfExpired() {
-		runtime.Gosched()
+		// On several processors, the next batches would otherwise pile up in Tasks, ahead of a typist.
+		g.Tasks.Add(func() { started <- struct{}{} })
+		<-started
 	}
 }
 

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -10,11 +11,13 @@ import (
 	"github.com/bivane/fabric/internal/gateway/socket"
 )
 
-// Field numbers of ServerFrame.messages, ServerMessage.id and ServerMessage.page.
+// Field numbers of ServerFrame.messages, of id, page and presence in ServerMessage, and of PresenceChanges.changes.
 const (
 	messagesField = 1
 	idField       = 1
 	pageField     = 5
+	presenceField = 6
+	changesField  = 1
 )
 
 // scratch is a buffer whose content Conn.Send copies, so it can be reused at once.
@@ -64,8 +67,29 @@ func (e *pageEncoder) encodePage(page *wire.Page) []byte {
 // Conn.Send copies are valid until the next call.
 func (e *pageEncoder) encodeMessage(sessionID uint32, page *wire.Page) (header, data []byte) {
 	data = e.encodePage(page)
-	size := protowire.SizeTag(idField) + protowire.SizeVarint(uint64(sessionID)) + protowire.SizeTag(pageField) + protowire.SizeBytes(len(data))
-	header = protowire.AppendVarint(protowire.AppendTag(e.headerBuffer[:0], messagesField, protowire.BytesType), uint64(size))
+	return appendMessageHeader(e.headerBuffer[:0], sessionID, pageField, len(data)), data
+}
+
+// appendMessageHeader appends what precedes the bodyBytes of a ServerMessage's body in a frame.
+func appendMessageHeader(header []byte, sessionID uint32, bodyField protowire.Number, bodyBytes int) []byte {
+	size := protowire.SizeTag(idField) + protowire.SizeVarint(uint64(sessionID)) + protowire.SizeTag(bodyField) + protowire.SizeBytes(bodyBytes)
+	header = protowire.AppendVarint(protowire.AppendTag(header, messagesField, protowire.BytesType), uint64(size))
 	header = protowire.AppendVarint(protowire.AppendTag(header, idField, protowire.VarintType), uint64(sessionID))
-	return protowire.AppendVarint(protowire.AppendTag(header, pageField, protowire.BytesType), uint64(len(data))), data
+	return protowire.AppendVarint(protowire.AppendTag(header, bodyField, protowire.BytesType), uint64(bodyBytes))
+}
+
+// appendPresenceMessage encodes each change as a protocol.Presence, which has the same fields.
+func appendPresenceMessage(message []byte, sessionID uint32, changes []*wire.Presence) []byte {
+	bodyBytes := 0
+	for _, change := range changes {
+		bodyBytes += protowire.SizeTag(changesField) + protowire.SizeBytes(change.SizeVT())
+	}
+	message = slices.Grow(appendMessageHeader(message, sessionID, presenceField, bodyBytes), bodyBytes)
+	for _, change := range changes {
+		size := change.SizeVT()
+		message = protowire.AppendVarint(protowire.AppendTag(message, changesField, protowire.BytesType), uint64(size))
+		message = message[:len(message)+size]
+		_, _ = change.MarshalToSizedBufferVT(message) // It fills the end, and has no failure for proto3.
+	}
+	return message
 }

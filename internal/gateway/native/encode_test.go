@@ -49,3 +49,11 @@ func TestPageEncoderHandlesAlternatingPages(t *testing.T) {
 		require.Equal(t, pages[index].Edits[0].Data, frame.Messages[0].GetPage().Edits[0].Data)
 	}
 }
+
+func TestPresenceMessageHasTheEncodingOfTheClientSchema(t *testing.T) {
+	require.Equal(t, describeFields((&protocol.Presence{}).ProtoReflect().Descriptor()), describeFields((&wire.Presence{}).ProtoReflect().Descriptor()))
+	data := bytes.Repeat([]byte("x"), 2000)
+	expected := &protocol.PresenceChanges{Changes: []*protocol.Presence{{ClientId: "a", Data: data, Subject: "s"}, {ClientId: "b", Removed: true}}}
+	require.Equal(t, protocol.AppendToFrame(nil, &protocol.ServerMessage{Id: 300, Body: &protocol.ServerMessage_Presence{Presence: expected}}),
+		appendPresenceMessage(nil, 300, []*wire.Presence{{ClientId: "a", Data: data, Subject: "s"}, {ClientId: "b", Removed: true}}))
+}

@@ -80,12 +80,12 @@ func (s *session) HandleRouteToken(token []byte) {
 	s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_RouteToken{RouteToken: token}})
 }
 
+func (s *session) IsReadyForPresence() bool { return !s.connection.socket.HasBacklog() }
+
 func (s *session) HandlePresence(changes []*wire.Presence) {
-	presence := &protocol.PresenceChanges{Changes: make([]*protocol.Presence, len(changes))}
-	for index, change := range changes {
-		presence.Changes[index] = &protocol.Presence{ClientId: change.ClientId, Data: change.Data, Removed: change.Removed, Subject: change.Subject}
-	}
-	s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Presence{Presence: presence}})
+	buffer := scratchPool.Get().(*scratch)
+	s.connection.socket.SendDelivery(appendPresenceMessage(buffer[:0], s.id, changes))
+	scratchPool.Put(buffer)
 }
 
 func (s *session) HandlePresenceRefusal(failure *protocol.Error) {

@@ -43,6 +43,14 @@ func getWeight(size int) int64 { return int64(min(size+capacity.OperationBytes, 
 // IsCongested reports whether Options.OnDrain is still to come.
 func (c *Conn) IsCongested() bool { return c.getDrainSignal() != nil }
 
+// HasBacklog reports whether more than a small message for each session waits for a write in progress. Output that
+// can be merged should then wait, long before the connection is congested.
+func (c *Conn) HasBacklog() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.writing && c.queuedBytes >= reservationBytes*int(max(1, c.sessionCount.Load()))
+}
+
 // WaitForDrain returns when the connection is not congested, or is closed.
 func (c *Conn) WaitForDrain() {
 	if drained := c.getDrainSignal(); drained != nil {

@@ -112,8 +112,10 @@ type discardingListener struct{}
 func (discardingListener) HandleOpened(*wire.Page, service.RouteStatistics) {}
 func (discardingListener) HandlePage(*wire.Page) bool                       { return true }
 func (discardingListener) HandleRouteToken([]byte)                          {}
-func (discardingListener) HandlePresence([]*wire.Presence)                  {}
-func (discardingListener) HandleError(*wire.Error)                          {}
+func (discardingListener) IsReadyForPresence() bool                         { return true }
+
+func (discardingListener) HandlePresence([]*wire.Presence) {}
+func (discardingListener) HandleError(*wire.Error)         {}
 
 func TestStateBelongsToItsSubject(t *testing.T) {
 	issuer := authtest.NewIssuer(t)

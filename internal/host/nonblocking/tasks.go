@@ -24,6 +24,13 @@ func (q *TaskQueue) Add(task func()) {
 	q.startWorker()
 }
 
+// CountWaiting returns the number of tasks that have not started.
+func (q *TaskQueue) CountWaiting() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.tasks) - q.head
+}
+
 func (q *TaskQueue) startWorker() {
 	if !q.isStarting && q.head < len(q.tasks) {
 		q.isStarting = true

@@ -207,6 +207,8 @@ type refusalListener struct {
 }
 
 func (l *refusalListener) HandleError(failure *wire.Error) { l.failure = failure }
+func (l *refusalListener) IsReadyForPresence() bool        { return true }
+
 func (l *refusalListener) HandlePresence([]*wire.Presence) {}
 
 func newYjsAppend(clientID, data string) *wire.Append {

@@ -24,6 +24,8 @@ type presenceRecorder struct {
 
 func (r *presenceRecorder) HandlePresenceRefusal(*protocol.Error) { r.refusalCount++ }
 
+func (r *presenceRecorder) IsReadyForPresence() bool { return true }
+
 func (r *presenceRecorder) HandlePresence(changes []*wire.Presence) {
 	if r.states == nil {
 		r.states = map[string]string{}
@@ -250,5 +252,39 @@ func TestPresenceThatSitesAdmitAtOnceIsVisibleOrRefused(t *testing.T) {
 	for index, announcer := range announcers {
 		_, isVisible := observer.states[fmt.Sprint(index)]
 		require.Equal(t, isVisible, announcer.refusalCount == 0, index)
+	}
+}
+
+func TestCrowdConvergesThroughManyFlushes(t *testing.T) {
+	const crowdCount = 1500
+	c := newCluster(t)
+	observer, expected := c.openWithPresence(0, "observer", "0"), map[string]string{}
+	var crowd []*recorder
+	for index := range crowdCount {
+		crowd = append(crowd, c.openSession(3, service.OpenOptions{ClientID: fmt.Sprint(index), IgnoresPresence: index > 0}))
+	}
+	setAll := func(getState func(index int) []byte) {
+		crowd[0].node.Do(func() {
+			for index, viewer := range crowd {
+				viewer.SetPresence(getState(index))
+			}
+		})
+	}
+	setAll(func(int) []byte { return []byte("first") })
+	// The newcomer's site gets a complete state while later changes are still unflushed.
+	newcomer := c.openWithPresence(5, "newcomer", "1")
+	setAll(func(index int) []byte {
+		if index%2 == 1 {
+			return nil
+		}
+		expected[fmt.Sprint(index)] = "second"
+		return []byte("second")
+	})
+	c.RunFor(5 * time.Second)
+	for name, viewer := range map[string]*recorder{"observer": observer, "newcomer": newcomer, "0": crowd[0]} {
+		visible := maps.Clone(expected)
+		visible["observer"], visible["newcomer"] = "0", "1"
+		delete(visible, name)
+		require.Equal(t, visible, viewer.states, name)
 	}
 }

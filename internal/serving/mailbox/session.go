@@ -27,6 +27,8 @@ type session struct {
 	isPosted [admission.Read + 1]bool
 	// isStarted is set by the first event.
 	isStarted bool
+	// hasAppended is set by the first Append.
+	hasAppended bool
 }
 
 // opening holds the arguments of an Open.
@@ -64,7 +66,7 @@ func (s *Service) Open(options service.OpenOptions, listener service.Listener) s
 
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 	added := pendingAppend{pendingCall{s.service.Now(), done}, edits}
-	s.addCall(admission.Edit, func(c *calls) { c.appends = append(c.appends, added) })
+	s.addCall(admission.Edit, func(c *calls) { c.appends, s.hasAppended = append(c.appends, added), true })
 }
 
 func (s *session) RequireHistory(historyID uint64) {
@@ -72,7 +74,7 @@ func (s *session) RequireHistory(historyID uint64) {
 }
 
 func (s *session) SetPresence(data []byte) {
-	s.addCall(admission.Edit, func(c *calls) { c.presence, c.hasPresence = data, true })
+	s.addCall(s.getOwnClass(), func(c *calls) { c.presence, c.hasPresence = data, true })
 }
 
 func (s *session) SetHidden(isHidden bool) {
@@ -80,13 +82,23 @@ func (s *session) SetHidden(isHidden bool) {
 }
 
 func (s *session) SetClientName(name string) {
-	s.addCall(admission.Edit, func(c *calls) { c.clientName = name })
+	s.addCall(s.getOwnClass(), func(c *calls) { c.clientName = name })
 }
 
 func (s *session) Resume() { s.addCall(admission.Read, func(c *calls) { c.hasResume = true }) }
 
 func (s *session) Close() {
-	s.addCall(admission.Edit, func(c *calls) { c.hasClose, c.abandonedCount = true, len(c.appends) })
+	s.addCall(s.getOwnClass(), func(c *calls) { c.hasClose, c.abandonedCount = true, len(c.appends) })
+}
+
+// getOwnClass is Read for a session that only watches, so that a crowd's arrival and departure delay no edit.
+func (s *session) getOwnClass() admission.Class {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasAppended {
+		return admission.Edit
+	}
+	return admission.Read
 }
 
 func (s *session) addCall(class admission.Class, record func(*calls)) {

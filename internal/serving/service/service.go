@@ -98,6 +98,8 @@ type Listener interface {
 	HandlePage(page *wire.Page) bool
 	// HandleRouteToken receives a new token when the location record changes.
 	HandleRouteToken(token []byte)
+	// IsReadyForPresence returns false while earlier output waits. Changes are then merged, at no cost in memory.
+	IsReadyForPresence() bool
 	// HandlePresence receives changes to the presence of the document's other sessions.
 	HandlePresence(changes []*wire.Presence)
 	// HandleError reports a failure of the subscription. After a retryable error the session keeps

@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/broadcast"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -17,6 +18,8 @@ const (
 	// for as long as the flush takes at presenceBytesPerSecond. So a crowd lowers its own update rate.
 	minPresenceInterval    = 20 * time.Millisecond
 	presenceBytesPerSecond = 32 << 20
+	// A flush passes at most maxFlushedChanges to all neighbouring feeds together, or minFlushedChanges to each.
+	maxFlushedChanges, minFlushedChanges = 1024, 64
 	// minLocalInterval applies to a flush that reaches no other node and at most one session, such as a Yjs room.
 	minLocalInterval = 2 * time.Millisecond
 	// presenceGracePeriod is how long states from a former upstream stay visible, so that cursors do not
@@ -34,6 +37,8 @@ type presenceEdge struct {
 	// isUpdateDue forces an update without changes, whose versions reveal whether both ends agree.
 	isUpdateDue, requestsState bool
 	isUpstream                 bool
+	// isStateEmpty is set if the neighbour's complete state has had nothing to send. Later differences then equal it.
+	isStateEmpty bool
 	// refusedClientIDs holds the refusals that the next update passes down.
 	refusedClientIDs []string
 }
@@ -45,6 +50,11 @@ type feedPresence struct {
 	upstream                presenceEdge
 	nextFlushAt             time.Duration
 	flushTimer, expiryTimer *host.Timer
+	// log has the flushed states for the sessions of a gateway feed.
+	log           broadcast.Log[string, *wire.Presence]
+	deliveryTimer *host.Timer
+	// isDeliveryPosted is set from that timer until its event.
+	isDeliveryPosted bool
 }
 
 func (f *feed) getPresence() *feedPresence {
@@ -53,7 +63,11 @@ func (f *feed) getPresence() *feedPresence {
 		p.upstream.isUpstream = true
 		p.flushTimer = f.manager.env.Clock.NewTimer(p.flushChanges)
 		p.expiryTimer = f.manager.env.Clock.NewTimer(p.removeExpired)
+		p.deliveryTimer = f.manager.env.Clock.NewTimer(p.postDelivery)
 		f.presence = p
+		for _, opened := range f.sessions {
+			p.addReader(opened)
+		}
 	}
 	return f.presence
 }
@@ -62,6 +76,7 @@ func (f *feed) stopPresence() {
 	if f.presence != nil {
 		f.presence.flushTimer.Stop()
 		f.presence.expiryTimer.Stop()
+		f.presence.deliveryTimer.Stop()
 		f.presence = nil
 	}
 }
@@ -132,7 +147,7 @@ func (m *Manager) HandlePresenceUpdate(from *link.Peer, key string, update *wire
 func (p *feedPresence) applyUpdate(edge *presenceEdge, update *wire.PresenceUpdate, gracePeriod time.Duration) {
 	p.scheduleFlush()
 	if update.RequestsState {
-		edge.sentVersion, edge.isUpdateDue = 0, true
+		edge.sentVersion, edge.isUpdateDue, edge.isStateEmpty = 0, true, false
 	}
 	for _, clientID := range update.RefusedClientIds {
 		p.refuseState(clientID)
@@ -180,48 +195,46 @@ func (p *feedPresence) refuseState(clientID string) {
 type presenceFlush struct {
 	feed *feed
 	// all is computed when a neighbour first needs it.
-	differences, all        []presenceDifference
-	sentBytes, sessionCount int
-	hasRemote               bool
+	differences, all []presenceDifference
+	sentBytes        int
+	hasRemote        bool
 }
 
 func (p *feedPresence) flushChanges() {
 	f := p.feed
-	round := presenceFlush{feed: f, differences: p.table.takeDifferences()}
+	round := presenceFlush{feed: f, differences: p.table.takeDifferences(max(minFlushedChanges, maxFlushedChanges/(1+len(f.subscribers))))}
 	if f.upstream != nil {
 		round.sendUpdate(f.upstream, &p.upstream, f.tier+1)
 	}
 	for _, recipient := range f.subscribers {
 		round.sendUpdate(recipient.peer, &recipient.presence, f.tier-1)
 	}
-	for _, recipient := range f.sessions {
-		if recipient.phase != phaseOpen || recipient.options.IgnoresPresence {
-			continue
-		}
-		if changes := round.selectChanges(&recipient.presence, recipient.options.ClientID); len(changes) > 0 {
-			round.sessionCount++
-			recipient.listener.HandlePresence(changes)
-		}
-		recipient.presence.sentVersion = 1
+	hasChanges := round.sentBytes > 0
+	if f.tier == wire.Tier_TIER_GATEWAY {
+		hasChanges = p.publishChanges(round.differences) || hasChanges
 	}
 	interval := minLocalInterval
-	if round.hasRemote || round.sessionCount > 1 {
+	if round.hasRemote || p.log.CountReaders() > 1 {
 		interval = minPresenceInterval
 	}
-	if round.sentBytes > 0 {
+	if hasChanges {
 		p.nextFlushAt = p.getTime() + max(interval, time.Duration(round.sentBytes)*time.Second/presenceBytesPerSecond)
+	}
+	if p.table.hasDifferences() {
+		p.nextFlushAt = max(p.nextFlushAt, p.getTime()+host.NextTurnDelay)
+		p.scheduleFlush()
 	}
 }
 
-func (r *presenceFlush) selectChanges(edge *presenceEdge, ownClientID string) []*wire.Presence {
+func (r *presenceFlush) selectChanges(edge *presenceEdge) []*wire.Presence {
 	differences := r.differences
-	if edge.sentVersion == 0 {
+	if edge.sentVersion == 0 && !edge.isStateEmpty {
 		if r.all == nil {
 			r.all = r.feed.presence.table.listAll()
 		}
 		differences = r.all
 	}
-	changes := selectChanges(differences, edge, ownClientID)
+	changes := selectChanges(differences, edge)
 	for _, change := range changes {
 		r.sentBytes += getPresenceBytes(change)
 	}
@@ -229,8 +242,9 @@ func (r *presenceFlush) selectChanges(edge *presenceEdge, ownClientID string) []
 }
 
 func (r *presenceFlush) sendUpdate(peer *link.Peer, edge *presenceEdge, tier wire.Tier) {
-	changes := r.selectChanges(edge, "")
+	changes := r.selectChanges(edge)
 	if len(changes) == 0 && !edge.isUpdateDue {
+		edge.isStateEmpty = edge.sentVersion == 0
 		return
 	}
 	manager := r.feed.manager

@@ -29,6 +29,8 @@ type presenceTable struct {
 	lastClaimOrder uint64
 	// flushed holds, for each client that has changed since the last flush, its entries at that flush.
 	flushed map[string][]presenceEntry
+	// changedIDs has the keys of flushed, oldest first.
+	changedIDs []string
 }
 
 type presenceEntry struct {
@@ -74,7 +76,7 @@ func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence)
 		entries = append(entries, presenceEntry{source: source, state: change, claimOrder: t.assignClaimOrder(previous, change.Subject)})
 	}
 	if _, isChanged := t.flushed[change.ClientId]; !isChanged && len(previous)+len(entries) > 0 {
-		t.flushed[change.ClientId] = previous
+		t.flushed[change.ClientId], t.changedIDs = previous, append(t.changedIDs, change.ClientId)
 	}
 	t.entries[change.ClientId] = entries
 	if len(entries) == 0 {
@@ -125,6 +127,7 @@ func (t *presenceTable) setExpiry(source *presenceEdge, deadline time.Duration) 
 
 // removeExpired returns the next expiry, or 0 without one.
 func (t *presenceTable) removeExpired(now time.Duration) (next time.Duration) {
+	changedCount := len(t.changedIDs)
 	for clientID, entries := range t.entries {
 		for _, entry := range entries {
 			switch {
@@ -136,6 +139,7 @@ func (t *presenceTable) removeExpired(now time.Duration) (next time.Duration) {
 			}
 		}
 	}
+	slices.Sort(t.changedIDs[changedCount:]) // The order of the map must have no effect.
 	return next
 }
 
@@ -156,28 +160,34 @@ type presenceDifference struct {
 	before, after []presenceEntry
 }
 
-// takeDifferences returns what has changed since its last call, ordered by client ID.
-func (t *presenceTable) takeDifferences() (differences []presenceDifference) {
-	for _, clientID := range slices.Sorted(maps.Keys(t.flushed)) {
+// takeDifferences returns the changes of up to limitCount clients, the oldest first.
+func (t *presenceTable) takeDifferences(limitCount int) (differences []presenceDifference) {
+	taken := t.changedIDs[:min(limitCount, len(t.changedIDs))]
+	for _, clientID := range taken {
 		differences = append(differences, presenceDifference{clientID, t.flushed[clientID], t.entries[clientID]})
+		delete(t.flushed, clientID)
 	}
-	clear(t.flushed)
+	t.changedIDs = slices.Delete(t.changedIDs, 0, len(taken))
 	return differences
 }
 
-// listAll returns the differences from an empty table, ordered by client ID.
+func (t *presenceTable) hasDifferences() bool { return len(t.changedIDs) > 0 }
+
+// listAll returns the differences from an empty table to the flushed one, which later differences continue.
 func (t *presenceTable) listAll() (differences []presenceDifference) {
-	for _, clientID := range slices.Sorted(maps.Keys(t.entries)) {
-		differences = append(differences, presenceDifference{clientID: clientID, after: t.entries[clientID]})
+	flushed := maps.Clone(t.entries)
+	maps.Copy(flushed, t.flushed)
+	for _, clientID := range slices.Sorted(maps.Keys(flushed)) {
+		differences = append(differences, presenceDifference{clientID: clientID, after: flushed[clientID]})
 	}
 	return differences
 }
 
-// selectChanges returns differences as recipient sees them, without those of ownClientID.
-func selectChanges(differences []presenceDifference, recipient *presenceEdge, ownClientID string) (changes []*wire.Presence) {
+// selectChanges returns differences as recipient sees them. A nil recipient is the source of no state.
+func selectChanges(differences []presenceDifference, recipient *presenceEdge) (changes []*wire.Presence) {
 	for _, difference := range differences {
 		switch state := selectState(difference.after, recipient); {
-		case difference.clientID == ownClientID || state == selectState(difference.before, recipient):
+		case state == selectState(difference.before, recipient):
 		case state == nil:
 			changes = append(changes, &wire.Presence{ClientId: difference.clientID, Removed: true})
 		default:

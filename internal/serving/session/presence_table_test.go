@@ -20,3 +20,16 @@ func TestPresenceTableIsBounded(t *testing.T) {
 	require.LessOrEqual(t, len(table.entries)*len(data), maxPresenceTableBytes)
 	require.Greater(t, len(table.entries)*len(data), maxAdmittedPresenceBytes)
 }
+
+// Otherwise a neighbour would keep a state whose removal no difference reports.
+func TestCompleteStateOmitsUnflushedChanges(t *testing.T) {
+	table := presenceTable{entries: map[string][]presenceEntry{}, flushed: map[string][]presenceEntry{}}
+	source := &presenceEdge{}
+	flushed := &wire.Presence{ClientId: "b", Data: []byte("1")}
+	table.applyChange(source, flushed)
+	table.applyChange(source, &wire.Presence{ClientId: "a", Data: []byte("1")})
+	require.Len(t, table.takeDifferences(1), 1)
+	require.Equal(t, []*wire.Presence{flushed}, selectChanges(table.listAll(), nil))
+	table.applyChange(source, &wire.Presence{ClientId: "a", Removed: true})
+	require.Empty(t, selectChanges(table.takeDifferences(1), nil))
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/broadcast"
 	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -37,8 +38,10 @@ type session struct {
 	listener service.Listener
 	appends  appendQueue
 	presence presenceEdge
-	phase    phase
-	personID uint32
+	// presenceReader is nil unless the session receives presence and its feed has any.
+	presenceReader *broadcast.Reader[*wire.Presence]
+	phase          phase
+	personID       uint32
 	// seqBeforeEditors is nil until phaseOpen. It is reported once isYjsEditor is set.
 	seqBeforeEditors *uint64
 	isYjsEditor      bool
@@ -172,7 +175,7 @@ func (s *session) handleRead(response *wire.Response) {
 		s.listener.HandleOpened(page, service.RouteStatistics{
 			ForwardCount: response.ForwardCount, LookupHops: response.LookupHops, RedirectCount: response.RedirectCount,
 		})
-		s.feed.verifyPresence(&s.presence)
+		s.startPresence()
 	}
 	s.handlePages(page)
 }
@@ -260,7 +263,7 @@ func (s *session) Close() {
 	if s.phase == phaseClosed {
 		return
 	}
-	s.SetPresence(nil)
+	s.stopPresence()
 	s.phase = phaseClosed
 	s.demand.Cancel()
 	s.stopReadTimer()

@@ -15,7 +15,8 @@ const (
 	MaxSessionEntries = 32
 	// tombstoneLifetime covers the echoes of a removed state and the return of its client.
 	tombstoneLifetime = time.Minute
-	maxTombstones     = 4096
+	// maxTombstones exceeds the states that fit into a document's presence.
+	maxTombstones = 1 << 15
 )
 
 // AwarenessTable is the awareness of a document, derived from the presence of its sessions.
@@ -30,6 +31,20 @@ type AwarenessTable struct {
 	tombstones map[uint64]tombstone
 	// sessions is indexed by session ID.
 	sessions map[string]sessionAwareness
+	// announcerCounts counts the entries in sessions for each Yjs client, and subjectCounts for each of its subjects.
+	announcerCounts map[uint64]int
+	subjectCounts   map[clientSubject]int
+}
+
+type clientSubject struct {
+	client  uint64
+	subject string
+}
+
+// AwarenessChange is a new state or a removal that the session with SessionID has caused.
+type AwarenessChange struct {
+	yjs.AwarenessEntry
+	SessionID string
 }
 
 // sessionAwareness is the presence of one session.
@@ -57,15 +72,14 @@ type tombstone struct {
 
 // NewAwarenessTable returns an empty table.
 func NewAwarenessTable(timeout time.Duration) AwarenessTable {
-	return AwarenessTable{timeout, map[uint64]awarenessState{}, map[uint64]tombstone{}, map[string]sessionAwareness{}}
+	return AwarenessTable{
+		timeout: timeout, states: map[uint64]awarenessState{}, tombstones: map[uint64]tombstone{}, sessions: map[string]sessionAwareness{},
+		announcerCounts: map[uint64]int{}, subjectCounts: map[clientSubject]int{},
+	}
 }
 
-// ApplyPresence returns the changes for clients by session ID, and whether a new session has announced a known client.
-func (t *AwarenessTable) ApplyPresence(presence map[string]*wire.Presence) (changes map[string][]yjs.AwarenessEntry, hasReconnect bool) {
-	if len(presence) == 0 {
-		return nil, false
-	}
-	changes = map[string][]yjs.AwarenessEntry{}
+// ApplyPresence returns the changes for clients in order, and whether a new session has announced a known client.
+func (t *AwarenessTable) ApplyPresence(presence map[string]*wire.Presence) (changes []AwarenessChange, hasReconnect bool) {
 	for sessionID, change := range presence {
 		// Presence that is not an awareness update belongs to another application, and has no entries.
 		entries, _ := yjs.ParseAwareness(change.Data, MaxSessionEntries)
@@ -74,27 +88,27 @@ func (t *AwarenessTable) ApplyPresence(presence map[string]*wire.Presence) (chan
 			subject, found := t.findOwner(entries[0].Client)
 			hasReconnect = hasReconnect || found && subject == change.Subject
 		}
-		changes[sessionID] = t.replaceSession(sessionID, sessionAwareness{change.Subject, entries})
+		changes = append(changes, t.replaceSession(sessionID, sessionAwareness{change.Subject, entries})...)
 	}
 	for sessionID := range presence {
-		if changes[sessionID] = append(changes[sessionID], t.acceptEntries(sessionID)...); len(changes[sessionID]) == 0 {
-			delete(changes, sessionID)
-		}
+		changes = append(changes, t.acceptEntries(sessionID)...)
 	}
 	return changes, hasReconnect
 }
 
 // replaceSession removes the states that a session no longer announces.
-func (t *AwarenessTable) replaceSession(sessionID string, next sessionAwareness) (removals []yjs.AwarenessEntry) {
+func (t *AwarenessTable) replaceSession(sessionID string, next sessionAwareness) (removals []AwarenessChange) {
 	for _, previous := range t.sessions[sessionID].entries {
 		if state := t.states[previous.Client]; state.sessionID == sessionID && (!next.hasClient(state.Client) || next.subject != state.subject) {
 			delete(t.states, state.Client)
 			if len(t.tombstones) < maxTombstones {
 				t.tombstones[state.Client] = tombstone{state.Clock, state.subject, time.Now()}
 			}
-			removals = append(removals, yjs.AwarenessEntry{Client: state.Client, Clock: state.Clock})
+			removals = append(removals, AwarenessChange{yjs.AwarenessEntry{Client: state.Client, Clock: state.Clock}, sessionID})
 		}
 	}
+	t.countEntries(t.sessions[sessionID], -1)
+	t.countEntries(next, 1)
 	t.sessions[sessionID] = next
 	if len(next.entries) == 0 {
 		delete(t.sessions, sessionID)
@@ -102,13 +116,26 @@ func (t *AwarenessTable) replaceSession(sessionID string, next sessionAwareness)
 	return removals
 }
 
-func (t *AwarenessTable) acceptEntries(sessionID string) (accepted []yjs.AwarenessEntry) {
+func (t *AwarenessTable) countEntries(session sessionAwareness, delta int) {
+	for _, entry := range session.entries {
+		addCount(t.announcerCounts, entry.Client, delta)
+		addCount(t.subjectCounts, clientSubject{entry.Client, session.subject}, delta)
+	}
+}
+
+func addCount[K comparable](counts map[K]int, key K, delta int) {
+	if counts[key] += delta; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+func (t *AwarenessTable) acceptEntries(sessionID string) (accepted []AwarenessChange) {
 	session := t.sessions[sessionID]
 	for _, entry := range session.entries {
 		if state, found := t.states[entry.Client]; (!found || entry.Clock > state.Clock) && !t.HasOtherOwner(entry.Client, session.subject) {
 			t.states[entry.Client] = awarenessState{entry, sessionID, session.subject, time.Now()}
 			delete(t.tombstones, entry.Client)
-			accepted = append(accepted, entry)
+			accepted = append(accepted, AwarenessChange{entry, sessionID})
 		}
 	}
 	return accepted
@@ -127,12 +154,7 @@ func (t *AwarenessTable) HasOtherOwner(client uint64, subject string) bool {
 	if owner, found := t.findOwner(client); found {
 		return owner != subject
 	}
-	for _, session := range t.sessions {
-		if session.subject != subject && session.hasClient(client) {
-			return true
-		}
-	}
-	return false
+	return t.announcerCounts[client] > t.subjectCounts[clientSubject{client, subject}]
 }
 
 // ListStates returns the states of all sessions but excludedSessionID.
@@ -142,14 +164,6 @@ func (t *AwarenessTable) ListStates(excludedSessionID string) (entries []yjs.Awa
 		if state.sessionID != excludedSessionID && now.Sub(state.changedAt) < t.timeout {
 			entries = append(entries, state.AwarenessEntry)
 		}
-	}
-	return entries
-}
-
-// ListRemovals returns an entry without a state for each client that has left recently.
-func (t *AwarenessTable) ListRemovals() (entries []yjs.AwarenessEntry) {
-	for client, removed := range t.tombstones {
-		entries = append(entries, yjs.AwarenessEntry{Client: client, Clock: removed.clock})
 	}
 	return entries
 }

@@ -2,7 +2,6 @@ package room
 
 import (
 	"bytes"
-	"encoding/binary"
 	"strconv"
 	"time"
 
@@ -171,40 +170,11 @@ func (c *connection) sendOwnRemoval(client, clock uint64) {
 
 func (r *room) applyPresence(presence map[string]*wire.Presence) {
 	changes, hasReconnect := r.awareness.ApplyPresence(presence)
-	r.broadcastAwareness(changes)
+	r.publishAwareness(changes)
 	// A client that reconnects has removed the others' states, and ignores them until their clocks rise.
 	if hasReconnect && !r.isRenewalDue {
 		r.isRenewalDue = true
 		time.AfterFunc(renewalDelay, r.requestRenewals)
-	}
-}
-
-// broadcastAwareness sends each member the changes of all other sessions in one message, which it echoes once.
-func (r *room) broadcastAwareness(changes map[string][]yjs.AwarenessEntry) {
-	if len(changes) == 0 {
-		return
-	}
-	type section struct{ start, end, entryCount int }
-	var encoded []byte
-	sections, entryCount := make(map[string]section, len(changes)), 0
-	for sessionID, entries := range changes {
-		start := len(encoded)
-		encoded, entryCount = yjs.AppendAwarenessEntries(encoded, entries), entryCount+len(entries)
-		sections[sessionID] = section{start, len(encoded), len(entries)}
-	}
-	encodeHeader := func(omitted section) []byte {
-		count := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(entryCount-omitted.entryCount))
-		return append(yjs.EncodeMessageHeader(yjs.MessageAwareness, len(count)+len(encoded)-omitted.end+omitted.start), count...)
-	}
-	header := encodeHeader(section{})
-	for c := range r.members {
-		switch own, hasOwn := sections[c.sessionID]; {
-		case !c.member.acceptsBroadcasts() || own.entryCount == entryCount:
-		case hasOwn:
-			r.sendParts(c, encodeHeader(own), encoded[:own.start], encoded[own.end:])
-		default:
-			r.sendParts(c, header, encoded)
-		}
 	}
 }
 
@@ -216,12 +186,6 @@ func (r *room) requestRenewals() {
 		if c.member.acceptsBroadcasts() {
 			c.requestRenewal()
 		}
-	}
-}
-
-func (r *room) sendAwareness(c *connection, entries []yjs.AwarenessEntry) {
-	if len(entries) > 0 {
-		r.sendToMember(c, yjs.MessageAwareness, yjs.EncodeAwareness(entries))
 	}
 }
 

@@ -79,6 +79,8 @@ func (i *inbox) HandlePage(page *wire.Page) (acceptsMore bool) {
 	return acceptsMore
 }
 
+func (i *inbox) IsReadyForPresence() bool { return true }
+
 func (i *inbox) HandlePresence(changes []*wire.Presence) {
 	i.updateEvents(func(pending *events) {
 		if pending.presence == nil {
@@ -136,6 +138,8 @@ func (l *connectionListener) HandleError(failure *wire.Error) {
 
 func (l *connectionListener) HandlePresenceRefusal(failure *protocol.Error) { l.sendWarning(failure) }
 
-func (l *connectionListener) HandlePage(*wire.Page) bool      { return false }
+func (l *connectionListener) HandlePage(*wire.Page) bool { return false }
+func (l *connectionListener) IsReadyForPresence() bool   { return true }
+
 func (l *connectionListener) HandlePresence([]*wire.Presence) {}
 func (l *connectionListener) HandleRouteToken([]byte)         {}

@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/serving/broadcast"
 )
 
 // maxDifferenceBytes bounds an update that is encoded for a single client.
@@ -37,6 +38,8 @@ type member struct {
 	missedBytes int
 	// announcements is indexed by Yjs client.
 	announcements map[uint64]*announcement
+	// awareness is nil until isCurrent is set.
+	awareness *broadcast.Reader[encodedAwareness]
 }
 
 func (m *member) acceptsBroadcasts() bool {
@@ -70,6 +73,7 @@ func (r *room) removeMember(c *connection) {
 	defer r.mutex.Unlock()
 	delete(r.members, c)
 	delete(r.joining, c)
+	r.delivery.log.RemoveReader(c.member.awareness)
 	for client := range c.member.announcements {
 		c.member.withdrawAnnouncement(client)
 	}
@@ -80,6 +84,7 @@ func (r *room) requestSync(c *connection, vector yjs.StateVector, isExact bool) 
 	defer r.mutex.Unlock()
 	c.member.requested, c.member.isRequestExact = vector, isExact
 	r.synchronizeMember(c)
+	r.deliverAwareness()
 }
 
 // synchronizeMember sends the sync messages that are due. Step 2 sets the client's "synced" flag, so
@@ -113,7 +118,7 @@ func (r *room) synchronizeMember(c *connection) {
 		m.requested, m.isSynchronized = nil, true
 	}
 	if isNew {
-		r.sendAwareness(c, r.awareness.ListStates(c.sessionID))
+		m.awareness = r.delivery.log.AddReader(c.sessionID, (*awarenessRecipient)(c))
 	}
 }
 
@@ -167,7 +172,6 @@ func (r *room) sendMissed(c *connection, messageType yjs.MessageType) {
 	if messageType == yjs.MessageSyncStep2 || c.member.isSynchronized && !bytes.Equal(difference, emptyUpdate) {
 		r.sendUpdate(c, transfer{messageType: messageType, update: difference})
 	}
-	r.sendAwareness(c, append(r.awareness.ListStates(c.sessionID), r.awareness.ListRemovals()...))
 }
 
 func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {

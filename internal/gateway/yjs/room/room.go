@@ -63,6 +63,7 @@ type room struct {
 	// head is the document's state when the subscription opened, or nil until then.
 	head      *wire.Page
 	awareness yprotocol.AwarenessTable
+	delivery  awarenessDelivery
 	members   map[*connection]struct{}
 	// joining holds the members that have their head and are not current yet.
 	joining          map[*connection]struct{}
@@ -193,6 +194,7 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 		worker.Yield()
 		r.synchronizeMember(c)
 	}
+	r.deliverAwareness()
 	if batch.isKeepaliveDue {
 		r.sendKeepalives()
 	}
@@ -238,6 +240,7 @@ func (r *room) closeMembers(failure *protocol.Error) {
 	r.failure.Store(failure)
 	for c := range r.members {
 		r.closeMember(c, failure)
+		r.delivery.log.RemoveReader(c.member.awareness)
 	}
 	clear(r.members)
 	clear(r.joining)

@@ -100,6 +100,8 @@ func (a *attempt) HandlePage(page *wire.Page) bool {
 func (a *attempt) HandleRouteToken(token []byte) { a.client.Options.RouteToken = token }
 
 // HandlePresence implements service.Listener.
+func (a *attempt) IsReadyForPresence() bool { return true }
+
 func (a *attempt) HandlePresence([]*wire.Presence) {}
 
 // HandleError implements service.Listener. After a retryable error the client stays, so the

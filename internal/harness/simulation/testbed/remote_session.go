@@ -117,6 +117,8 @@ func (r *remoteSession) HandleRouteToken(token []byte) {
 	r.sendToClient(0, func() { r.client.HandleRouteToken(token) })
 }
 
+func (r *remoteSession) IsReadyForPresence() bool { return true }
+
 func (r *remoteSession) HandlePresence(changes []*wire.Presence) {
 	r.sendToClient(0, func() { r.client.HandlePresence(changes) })
 }
