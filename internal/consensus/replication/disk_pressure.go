@@ -20,6 +20,8 @@ const (
 	handoverRetryDelay = 10 * time.Millisecond
 	// heldAppendInterval is how often a leader checks whether a member without space needs its appends after all.
 	heldAppendInterval = 250 * time.Millisecond
+	// For newLeaderDuration, no small append is held. The former owner redirects its requests only once it has the new record.
+	newLeaderDuration = time.Second
 )
 
 // HasDiskPressure reports whether the disk of any member is low. Otherwise AdmitWrite admits everything.
@@ -114,7 +116,8 @@ func (s *sender) isHeldForDisk(recipient *endpoint, sizeBytes int) bool {
 		return false
 	}
 	limit := host.GetGrowthLimit(r.applier.machine.SizeBytes())
-	if pressure <= limit {
+	isNewLeader := r.leadership == nil || r.engine.getTime()-r.leadership.startedAt < newLeaderDuration
+	if pressure <= limit || isNewLeader && !link.IsLarge(sizeBytes) {
 		return false
 	}
 	if r.endpoints.hasQuorum(func(voter *endpoint) bool { return voter.hasSpace(limit) && voter.canAnswer() }) {

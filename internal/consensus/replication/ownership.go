@@ -34,6 +34,7 @@ type leadership struct {
 	hasChanged bool
 	// pressuredWriteAt is the time of a recent AdmitWrite, or 0 if there was none.
 	pressuredWriteAt time.Duration
+	startedAt        time.Duration
 }
 
 // IsOwner reports whether the replica leads the group and has committed in its epoch.
@@ -74,7 +75,7 @@ func NewRedirect() *wire.Response {
 }
 
 func newLeadership(r *Replica, leader *raft.Leader) *leadership {
-	return &leadership{replica: r, leader: leader, reads: readQueue{replica: r, leader: leader}}
+	return &leadership{replica: r, leader: leader, startedAt: r.engine.getTime(), reads: readQueue{replica: r, leader: leader}}
 }
 
 // isCurrent reports whether the leadership has outlasted a callback or a timer.

@@ -12,7 +12,9 @@ import (
 	"github.com/bivane/fabric/internal/storage/memory"
 )
 
-func (f fixture) getStore() *memory.Store { return f.engine.env.Disk.Store.(countingStore).Store.(*memory.Store) }
+func (f fixture) getStore() *memory.Store {
+	return f.engine.env.Disk.Store.(countingStore).Store.(*memory.Store)
+}
 
 // scrubRange damages bounds, and runs the engine until it has acknowledged that.
 func (f fixture) scrubRange(bounds disk.KeyRange) {

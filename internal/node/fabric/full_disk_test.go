@@ -122,3 +122,12 @@ func TestHeldReplicaCompletesTheQuorumOfAReadAfterAFailure(t *testing.T) {
 	c.listRankedReplicas()[0].Crash()
 	require.EqualValues(t, 17, c.submitRead(c.GetSiteIndex(full), 16).Page.GetSeq())
 }
+
+func TestFormerOwnerWithAFullDiskLearnsOfItsSuccessorAtOnce(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	c.setDiskPressure(host.PressureExhausted, c.getSiteNodes(0)...)
+	startedAt := c.Now()
+	c.appendEdits(0, 2, "second")
+	require.Less(t, c.Now()-startedAt, 10*nearRTT)
+}
