@@ -63,7 +63,7 @@ func (s *Session) resolveFromLog(failure *Error) (isHandled bool) {
 	return isHandled
 }
 
-// runLogSearch reads the document, and then has the session send its first edit again. After a failed read it finds nothing.
+// runLogSearch reads the document, and then has the session send its first edit again. After a terminal error it finds nothing.
 func (s *Session) runLogSearch(search *logSearch, historyID uint64) {
 	ctx, cancel := context.WithCancel(s.client.ctx)
 	defer cancel()
@@ -75,7 +75,7 @@ func (s *Session) runLogSearch(search *logSearch, historyID uint64) {
 		}
 	}()
 	edits := map[uint64]*Edit{}
-	if result, err := s.client.ReadAll(ctx, s.documentID, 0); err == nil && (historyID == 0 || result.HistoryId == historyID) {
+	if result, err := s.readLog(ctx); err == nil && (historyID == 0 || result.HistoryId == historyID) {
 		for _, edit := range result.Edits {
 			if search.matchesAuthor(edit) && edit.ClientSeq < search.endClientSeq {
 				edits[edit.ClientSeq] = edit
@@ -87,5 +87,19 @@ func (s *Session) runLogSearch(search *logSearch, historyID uint64) {
 	search.edits = edits
 	if s.failure.GetCode() == protocol.CodeAlreadyApplied && s.unansweredCount == 0 {
 		s.restartPipeline()
+	}
+}
+
+// readLog repeats the read until it succeeds, a node refuses it for good, or ctx ends. A request alone gives up
+// after an error of Config.Token, or when a callback blocks the reader.
+func (s *Session) readLog(ctx context.Context) (ReadResult, error) {
+	for attemptCount := 0; ; attemptCount++ {
+		result, err := s.client.ReadAll(ctx, s.documentID, 0)
+		if err == nil || GetErrorCode(err) != "" || !waitFor(ctx, getBackoff(attemptCount), nil) {
+			return result, err
+		}
+		s.client.mutex.Lock()
+		s.reportRetry(err)
+		s.client.unlock()
 	}
 }

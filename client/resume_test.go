@@ -14,7 +14,6 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func closeWithCheckpoint(t *testing.T, session *client.Session) (checkpoint client.Checkpoint) {
@@ -239,7 +238,7 @@ func TestLogSearchRetriesAfterATokenError(t *testing.T) {
 	}})
 	require.NoError(t, err)
 	defer second.Close()
-	knownbug.ExpectFailure(t, resumeWithEdits(t, second, checkpoint).Flush(newContext(t)))
-	require.GreaterOrEqual(t, callCount.Load(), int32(2))
+	require.NoError(t, resumeWithEdits(t, second, checkpoint).Flush(newContext(t)))
+	require.GreaterOrEqual(t, callCount.Load(), int32(3))
 	require.Len(t, cluster.readEdits("notes"), len(checkpoint.Edits))
 }
