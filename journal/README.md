@@ -70,6 +70,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 ### Placement
 
 - [placement-score.md](decisions/placement-score.md): which site owns a document, and when it moves.
+- [two-region-tail.md](decisions/two-region-tail.md): why documents with distant editors moved too late, and a steeper penalty.
+- [vanished-sessions.md](decisions/vanished-sessions.md): following a traveller whose old session is still open.
 - [people-weights.md](decisions/people-weights.md): weighing people instead of connections, and telling a handoff from a turn.
 - [impairments.md](decisions/impairments.md): sites whose uplink or disk is slow for a while, or flaps.
 - [spill.md](decisions/spill.md): when a busy site sends clients and documents to its neighbours.

@@ -61,6 +61,8 @@ type demand struct {
 	// and who was therefore last active no later than omittedActiveAt.
 	omittedActiveAt instant
 	omittedDeadline time.Duration
+	// areNeighbours reports whether the clients of one of two sites may fail over to the other.
+	areNeighbours func(a, b string) bool
 }
 
 // getEntry returns the entry of site, or nil if there are too many.
@@ -87,20 +89,24 @@ func (d *demand) getInstant(now time.Duration) instant {
 
 // setEditors applies the report of e's site, and returns whether that may have changed who has weight.
 func (d *demand) setEditors(e *entry, report *wire.Interest, now time.Duration) (hasChanged bool) {
-	if int(report.GetEditorCount()) > e.sessionCount {
-		d.recordNewSession(e, now)
+	visible, hidden := report.GetVisiblePeople(), report.GetHiddenPeople()
+	ids := slices.Concat(visible, hidden)
+	if addedCount := int(report.GetEditorCount()) - e.sessionCount; addedCount > 0 {
+		e.isCutOff, e.returnDeadline = false, min(e.returnDeadline, now+reconnectPeriod)
+		if addedCount > e.countNewcomers(ids) {
+			d.recordSecondSession(e, now)
+		}
 		hasChanged = len(d.entries) > 1
 	}
 	e.sessionCount = int(report.GetEditorCount())
-	visible, hidden := report.GetVisiblePeople(), report.GetHiddenPeople()
-	for _, id := range slices.Concat(visible, hidden) {
+	for _, id := range ids {
 		if p := e.findPerson(id); p == nil {
 			d.recordArrival(e, e.addPerson(id), slices.Contains(visible, id), now)
 		} else if p.connectionState == connectionSessionless {
 			// A session's first edits may overtake its subscription.
 			e.requestCount = 0
 			d.recordArrival(e, p, slices.Contains(visible, id), now)
-			d.supersedeSessions(e, id)
+			d.supersedeSessions(e, p, now)
 		}
 	}
 	for _, p := range e.people {
@@ -115,6 +121,9 @@ func (d *demand) setEditors(e *entry, report *wire.Interest, now time.Duration) 
 			e.departedAt, e.returnDeadline = now, max(e.returnDeadline, now+reconnectPeriod, d.outageDeadline)
 			e.isCutOff = e.isCutOff || now < d.outageDeadline
 		}
+		if previous != connectionVisible && previous != connectionHidden {
+			p.reportedAt = now
+		}
 		if p.connectionState != previous {
 			hasChanged, d.changedAt = true, now
 		}
@@ -122,15 +131,14 @@ func (d *demand) setEditors(e *entry, report *wire.Interest, now time.Duration) 
 	return hasChanged
 }
 
-// recordNewSession allows for a traveller who is back before its old session at e has ended. The first
+// recordSecondSession allows for a traveller who is back before its old session at e has ended. The first
 // edit of the new session may have overtaken its report.
-func (d *demand) recordNewSession(e *entry, now time.Duration) {
-	e.isCutOff, e.returnDeadline = false, min(e.returnDeadline, now+reconnectPeriod)
+func (d *demand) recordSecondSession(e *entry, now time.Duration) {
 	e.people = slices.DeleteFunc(e.people, func(p *person) bool { return p.isSuperseded && p.hasSession() })
 	for _, p := range e.people {
 		if p.isShared && now < p.reportDeadline {
 			p.isShared = false
-			d.supersedeSessions(e, p.id)
+			d.supersedeSessions(e, p, now)
 		}
 	}
 }
@@ -151,6 +159,10 @@ func (d *demand) recordArrival(e *entry, arrived *person, isVisible bool, now ti
 			arrived.isGathered, arrived.gatheringDeadline, arrived.hasStayed = p.isGathered || p.hasTyped, p.gatheringDeadline, p.hasStayed
 			if now >= d.outageDeadline {
 				d.arrivalDeadline = now + reconnectPeriod
+			}
+			// Sessions that are reported together, as to a new owner, have no known order.
+			if p.hasTyped || now-p.activeAt.real >= gatheringPeriod {
+				d.supersedeSessions(e, arrived, now)
 			}
 			return
 		}
@@ -211,31 +223,52 @@ func (d *demand) recordEdits(site string, edits *wire.Append, now time.Duration)
 		e.startedAt, d.changedAt = d.typedAt, now
 	}
 	e.recordTyping(d.typedAt)
-	isFirstEdit := !typist.hasTyped
 	typist.hasTyped, typist.hasStayed = true, typist.hasStayed || typist.hasSession() && now >= typist.gatheringDeadline
-	switch {
-	case !typist.hasSession():
-		// A site that was cut off still delivers the edits of clients that have since gone elsewhere.
-	case typist.isSuperseded:
-		typist.isSuperseded, typist.isShared, typist.reportDeadline, hasChanged = false, true, now+inFlightPeriod, true
-	case isFirstEdit:
-		d.supersedeSessions(e, id)
+	// A site that was cut off still delivers the edits of clients that have since gone elsewhere.
+	if !typist.hasSession() {
+		return hasChanged
+	}
+	if typist.isSuperseded {
+		typist.isSuperseded, typist.isShared, typist.reportDeadline, hasChanged = false, d.hasTypedElsewhere(e, id), now+inFlightPeriod, true
+	}
+	if !typist.isShared && d.supersedeSessions(e, typist, now) {
+		hasChanged = true
 	}
 	return hasChanged
 }
 
-// supersedeSessions handles the first edit of a person at e. Its sessions at other sites have probably
+func (d *demand) hasTypedElsewhere(e *entry, id uint32) bool {
+	return slices.ContainsFunc(d.entries, func(other *entry) bool {
+		p := other.findPerson(id)
+		return other != e && p != nil && p.hasTyped
+	})
+}
+
+// supersedeSessions handles an open or an edit of active at e. The person's sessions at other sites have probably
 // lost their connections, and whoever alternated with it there still does.
-func (d *demand) supersedeSessions(e *entry, id uint32) {
+func (d *demand) supersedeSessions(e *entry, active *person, now time.Duration) (hasChanged bool) {
 	for _, other := range d.entries {
-		if p := other.findPerson(id); p != nil && other != e && id != anonymousID && !p.isShared {
-			// After an outage, the session at e may be the stale one.
-			p.isSuperseded = d.activeAt >= d.outageDeadline
-			if p.hasTyped && e.hasTyped && e.typedAt.real-p.activeAt.real < alternationMemory && other.startedAt.real < e.startedAt.real {
-				e.startedAt = other.startedAt
-			}
+		if other == e || active.id == anonymousID {
+			continue
+		}
+		p := other.findPerson(active.id)
+		if p == nil || p.isShared {
+			continue
+		}
+		if !p.isSuperseded && !d.mayBeStale(e, active, other, now) {
+			p.isSuperseded, hasChanged = true, true
+		}
+		if p.hasTyped && e.hasTyped && e.typedAt.real-p.activeAt.real < alternationMemory && other.startedAt.real < e.startedAt.real {
+			e.startedAt = other.startedAt
 		}
 	}
+	return hasChanged
+}
+
+// mayBeStale reports whether p may have failed over from e to other. When e returns after the outage, it reports
+// the old session, and delivers the edits of that at once.
+func (d *demand) mayBeStale(e *entry, p *person, other *entry, now time.Duration) bool {
+	return now < d.outageDeadline && (!p.hasSession() || now < p.reportedAt+inFlightPeriod) && d.areNeighbours(e.site, other.site)
 }
 
 func (d *demand) hasSessions() bool { return slices.ContainsFunc(d.entries, (*entry).hasSessions) }

@@ -27,11 +27,13 @@ type person struct {
 	gatheringDeadline time.Duration
 	// hasStayed is set by an edit after gatheringDeadline.
 	hasStayed bool
-	// isSuperseded is set while the person's later session at another site has typed last. isShared is set
-	// once this one has typed nevertheless, so that the ID is in use at both sites.
+	// isSuperseded is set while the person's session at another site has opened or typed last. isShared is set
+	// once this one has typed after an edit of that, so that the ID is in use at both sites.
 	isSuperseded, isShared bool
 	// Until reportDeadline, a new session explains the edit that has set isShared.
 	reportDeadline time.Duration
+	// reportedAt is when the site began to report a session of the person.
+	reportedAt time.Duration
 	// activeAt is the time of the last edit, or of the open before the first.
 	activeAt instant
 	// skippedTime is how long others at this site have typed since the open. It ends at the first edit.
@@ -87,7 +89,22 @@ func (e *entry) addPerson(id uint32) *person {
 	return added
 }
 
+// countNewcomers returns how many of ids have had no session.
+func (e *entry) countNewcomers(ids []uint32) (count int) {
+	for _, id := range ids {
+		if p := e.findPerson(id); p == nil || !p.hasSession() {
+			count++
+		}
+	}
+	return count
+}
+
 func (e *entry) hasSessions() bool { return slices.ContainsFunc(e.people, (*person).hasSession) }
+
+// hasConnectedTypist is false for a site whose typists have all left, which hasTyped still remembers.
+func (e *entry) hasConnectedTypist() bool {
+	return slices.ContainsFunc(e.people, func(p *person) bool { return p.hasTyped && p.connectionState != connectionDeparted })
+}
 
 // recordRequest reports whether the request may have given weight to the site's sessionless writers.
 func (e *entry) recordRequest(now time.Duration) bool {

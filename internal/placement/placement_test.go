@@ -64,6 +64,37 @@ func TestDistantEditorsMoveADocumentOnceBeforeTheFirstEdit(t *testing.T) {
 	require.Equal(t, 1, c.moveCount)
 }
 
+func TestEarlierEditorDoesNotDelayTheMoveForDistantEditors(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	author := c.openSession(west, true)
+	author.typeFor(2 * time.Second)
+	author.closeSession()
+	c.openSession(west, true)
+	c.openSession(east, true)
+	c.RunFor(10 * time.Second)
+	c.requireRegion(middle)
+}
+
+func TestFirstDistantEditOfAMeetingMovesTheDocument(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	local, distant := c.openSession(west, true), c.openSession(east, true)
+	local.typeFor(time.Second)
+	c.RunFor(10 * time.Second)
+	require.Zero(t, c.moveCount)
+	distant.startTyping(0, 0)
+	c.RunFor(10 * time.Second)
+	c.requireRegion(middle)
+}
+
+func TestTravellerIsFollowedBeforeTheFirstEditWhileItsOldSessionLingers(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	editor := c.openSession(west, true)
+	editor.typeFor(10 * time.Second)
+	editor.connectAt(east, true)
+	c.RunFor(10 * time.Second)
+	require.Equal(t, []int{east, 1}, []int{c.owner, c.moveCount})
+}
+
 func TestLargeDocumentWaitsForEdits(t *testing.T) {
 	c := startCluster(t, placement.Config{})
 	for range 4 {

@@ -158,12 +158,16 @@ func (t *tracker) getReturnDeadline(target *overlay.Site, gain time.Duration) (d
 
 // countExpectedEdits returns the edits that count toward a move before they happen. A burst ends
 // before the move that it pays for, so distant editors would otherwise wait longest for their first
-// burst. The result is 0 once an editor near this site has typed.
+// burst. The result is 0 while the only connected editors who have typed are near this site.
 func (t *tracker) countExpectedEdits(entries []weightedSite) int {
 	p := t.placer
-	isLocalWriter := func(entry weightedSite) bool { return !p.isDistant(entry) && entry.demand.hasTyped }
+	hasTypist := func(isDistant bool) bool {
+		return slices.ContainsFunc(entries, func(entry weightedSite) bool {
+			return p.isDistant(entry) == isDistant && entry.demand.hasConnectedTypist()
+		})
+	}
 	isSessionless := func(entry weightedSite) bool { return !entry.demand.hasSessions() }
-	if t.isFailover || !slices.ContainsFunc(entries, p.isDistant) || slices.ContainsFunc(entries, isLocalWriter) ||
+	if t.isFailover || !slices.ContainsFunc(entries, p.isDistant) || hasTypist(false) && !hasTypist(true) ||
 		slices.ContainsFunc(entries, isSessionless) || t.wasMovedFor(entries) || t.deferUntil(t.changedAt+openPeriod) {
 		return 0
 	}

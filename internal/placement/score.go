@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// Users perceive a latency up to noticeableLatency as immediate. The score adds the square of any
-	// excess, divided by noticeableLatency.
-	noticeableLatency = 100 * time.Millisecond
+	// The score adds the square of any latency above noticeableLatency, divided by penaltyDivisor.
+	noticeableLatency, penaltyDivisor = 120 * time.Millisecond, 25 * time.Millisecond
 	// The slowest outlierShare of the people add no more of that than the next, so that they do not slow a large team.
 	outlierShare = 0.3
 	// localRadius is the RTT within which all editors must be for only nearby sites to be scored.
@@ -91,7 +90,7 @@ func computePenalty(latencies []weightedLatency, totalWeight float64) float64 {
 			excess = max(0, next.latency-float64(noticeableLatency))
 		}
 		fasterWeight += next.weight
-		sum += next.weight * excess * excess / float64(noticeableLatency)
+		sum += next.weight * excess * excess / float64(penaltyDivisor)
 	}
 	return sum / totalWeight
 }
@@ -99,11 +98,11 @@ func computePenalty(latencies []weightedLatency, totalWeight float64) float64 {
 // convertToLatency returns the latency that has the given score if all editors see it. The penalty would
 // otherwise inflate the gains that are compared with the cost of a move and with its thresholds.
 func convertToLatency(score float64) time.Duration {
-	const limit = float64(noticeableLatency)
+	const limit, divisor = float64(noticeableLatency), float64(penaltyDivisor)
 	if score <= limit {
 		return time.Duration(score)
 	}
-	return time.Duration(limit / 2 * (1 + math.Sqrt(4*score/limit-3)))
+	return time.Duration(limit + divisor/2*(math.Sqrt(1+4*(score-limit)/divisor)-1))
 }
 
 // estimateLatency returns the ack latency of entry's edits at owner. It omits a delay of entry's uplink,
@@ -174,6 +173,16 @@ func (p *Placer) areNear(a, b string) bool {
 	}
 	rtt, _ := p.estimateRTT(first, second)
 	return rtt <= localRadius
+}
+
+// areNeighbours is true if either site is unknown.
+func (p *Placer) areNeighbours(a, b string) bool {
+	first, second := p.overlay.PeekSite(a), p.overlay.PeekSite(b)
+	if first == nil || second == nil {
+		return true
+	}
+	rtt, _ := p.estimateRTT(first, second)
+	return rtt <= localRadius+max(first.ReplicaRTT(), second.ReplicaRTT())
 }
 
 func isEntrySite(entries []weightedSite, site *overlay.Site) bool {

@@ -67,6 +67,7 @@ func (p *Placer) HandleOwnershipStart(replica *replication.Replica, previousSite
 		t.demand, _ = p.closedDemand.Peek(replica.Key())
 	}
 	p.closedDemand.Remove(replica.Key())
+	t.areNeighbours = p.areNeighbours
 	t.restoreHistory()
 }
 

@@ -186,7 +186,7 @@ func (w *weigher) measureSilence(e *entry, p *person) silence {
 		}
 		start := w.groupStarts[index]
 		duration := successor.typedAt.real - max(start.real, result.start.real)
-		if p.isGathered && w.activeAt-p.gatheringDeadline < idleTimeout {
+		if w.isInMeeting(p) {
 			// In a meeting, two bursts with a long pause between them do not show that the others have left.
 			duration = successor.typedAt.fluent - max(start.fluent, result.start.fluent)
 		}
@@ -196,9 +196,18 @@ func (w *weigher) measureSilence(e *entry, p *person) silence {
 }
 
 // mayHaveHandedOff reports whether e has typed, and since then only sites that it has not alternated with have.
+// In a meeting that is no sign of a handoff, unless e has had a whole turn.
 func (w *weigher) mayHaveHandedOff(e *entry) bool {
 	index := slices.IndexFunc(e.people, func(p *person) bool { return p.hasTyped && p.hasSession() })
-	return index >= 0 && w.measureSilence(e, e.people[index]).isInterrupted
+	if index < 0 || w.isInMeeting(e.people[index]) && e.typedAt.fluent-e.startedAt.fluent < handoffPeriod {
+		return false
+	}
+	return w.measureSilence(e, e.people[index]).isInterrupted
+}
+
+// isInMeeting reports whether p has recently opened the document together with people at other sites.
+func (w *weigher) isInMeeting(p *person) bool {
+	return p.isGathered && w.activeAt-p.gatheringDeadline < idleTimeout
 }
 
 // getWaitDeadline returns until when an active person who has left e may be reconnecting. If others have

@@ -16,7 +16,9 @@ type timeline struct {
 	now time.Duration
 }
 
-func newTimeline() *timeline { return &timeline{now: time.Hour} }
+func newTimeline() *timeline {
+	return &timeline{now: time.Hour, demand: demand{areNeighbours: func(a, b string) bool { return a == "neighbour" || b == "neighbour" }}}
+}
 
 func (l *timeline) reportPeople(site string, ids ...uint32) {
 	l.setEditors(l.getEntry(site), &wire.Interest{EditorCount: uint32(len(ids)), VisiblePeople: ids}, l.now)
@@ -113,6 +115,55 @@ func TestCloseAfterAnOutageIsAwaitedUntilSomebodyArrives(t *testing.T) {
 	require.Greater(t, l.getWeigher().getWaitDeadline(l.getEntry("a")), l.now+time.Minute)
 	l.reportPeople("b", 2)
 	require.Zero(t, l.getWeigher().getWaitDeadline(l.getEntry("a")))
+}
+
+// newTravelTimeline has the person 1, who has typed at the site "home".
+func newTravelTimeline() *timeline {
+	l := newTimeline()
+	l.reportPeople("home", 1)
+	l.typeEdits("home", 1, 10, time.Second)
+	return l
+}
+
+func TestOpenSupersedesThePersonsOtherSessionUntilThatTypes(t *testing.T) {
+	l := newTravelTimeline()
+	l.reportPeople("abroad", 1)
+	require.Equal(t, []float64{0, 1}, l.getWeights())
+	l.typeEdits("home", 1, 1, time.Second)
+	require.Equal(t, []float64{1, 0}, l.getWeights(), "the second device has only looked")
+	l.typeEdits("abroad", 1, 1, time.Second)
+	require.Equal(t, []float64{0.5, 0.5}, l.getWeights())
+}
+
+func TestNewcomerDoesNotReviveASupersededSession(t *testing.T) {
+	l := newTravelTimeline()
+	l.reportPeople("abroad", 1)
+	l.typeEdits("abroad", 1, 10, time.Second)
+	l.reportPeople("home", 1, 2)
+	require.Equal(t, []float64{1, 1}, l.getWeights())
+}
+
+func TestOutageDelaysOnlyASessionThatMayBeStale(t *testing.T) {
+	for site, expected := range map[string][]float64{"abroad": {0, 1}, "neighbour": {0.5, 0.5}} {
+		l := newTravelTimeline()
+		l.outageDeadline = l.now + outagePeriod
+		l.reportPeople(site, 1)
+		l.typeEdits(site, 1, 5, time.Millisecond)
+		require.Equal(t, expected, l.getWeights(), site)
+		l.typeEdits(site, 1, 1, inFlightPeriod)
+		require.Equal(t, []float64{0, 1}, l.getWeights(), site)
+	}
+}
+
+func TestEditSupersedesASessionThatReturnsAfterALinkFailure(t *testing.T) {
+	l := newTravelTimeline()
+	l.reportPeople("abroad", 1)
+	l.typeEdits("abroad", 1, 1, time.Second)
+	l.outageDeadline = l.now + outagePeriod
+	l.reportPeople("home")
+	l.reportPeople("home", 1)
+	l.typeEdits("abroad", 1, 1, time.Second)
+	require.Equal(t, []float64{0, 1}, l.getWeights())
 }
 
 func BenchmarkWeighEntries(b *testing.B) {

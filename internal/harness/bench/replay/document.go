@@ -53,15 +53,17 @@ func (d *document) drawNode(site int) *world.Node {
 	return d.run.siteNodes[site][d.random.IntN(len(d.run.siteNodes[site]))]
 }
 
+// loadContent writes through a session, as "run" does, so placement sees an earlier editor.
 func (d *document) loadContent(remainingBytes int, done func()) {
 	if d.plan.Group.CreatedAt == scenario.FirstEdit || d.plan.Group.CreatedAt == scenario.Generated {
 		done()
 		return
 	}
 	loader, size := d.newMember(), min(remainingBytes, maxLoadEditBytes)
-	loader.plan.Site = d.plan.CreationSite
+	loader.plan.Site, loader.HasSession, loader.Options.Editor = d.plan.CreationSite, true, true
 	loader.Connect()
 	loader.submitEdit(size, func(*wire.Response) {
+		loader.CloseSession()
 		if size == remainingBytes {
 			done()
 		} else {

@@ -151,7 +151,7 @@ func (d *document) recordLatency(start, userRTT, bestPath, actualPath time.Durat
 }
 
 func (m *member) recordOpen(*wire.Page, service.RouteStatistics) {
-	if d := m.document; m.openedAt >= 0 {
+	if d := m.document; m.openedAt >= 0 && d.phase != nil {
 		d.group.Open.Record(result.ToMilliseconds(d.run.getTime() - m.openedAt + m.getUserRTT()))
 	}
 }
