@@ -21,7 +21,7 @@ release:
 test: lint-go lint-web test-go test-web test-model test-alerts
 
 # These packages start clusters of real processes, so each runs without competition for the CPU.
-CLUSTER_PACKAGES := $(addprefix github.com/bivane/fabric/,cmd/bivane-bench internal/gateway/endtoend test/audit test/cluster)
+CLUSTER_PACKAGES := $(addprefix github.com/bivane/fabric/,cmd/bivane-bench examples/search-indexer internal/gateway/endtoend test/audit test/cluster)
 
 # The tests of these packages simulate whole clusters or wait for real timeouts.
 SLOW_PACKAGES := $(addprefix github.com/bivane/fabric/internal/,gateway/yjs harness/bench/runner harness/simulation \

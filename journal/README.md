@@ -74,6 +74,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [vanished-sessions.md](decisions/vanished-sessions.md): following a traveller whose old session is still open.
 - [people-weights.md](decisions/people-weights.md): weighing people instead of connections, and telling a handoff from a turn.
 - [impairments.md](decisions/impairments.md): sites whose uplink or disk is slow for a while, or flaps.
+- [change-feed.md](decisions/change-feed.md): listing documents and following their changes through the home shards.
+- [joining-cost.md](decisions/joining-cost.md): forming a large cluster on few cores.
 - [spill.md](decisions/spill.md): when a busy site sends clients and documents to its neighbours.
 - [convergence.md](decisions/convergence.md): changing the number of replicas, rebalancing a site and draining without a coordinator.
 - [closed-documents.md](decisions/closed-documents.md): keeping closed documents near their editors through months of outages.

@@ -2203,6 +2203,8 @@ type Request struct {
 	//	*Request_Delete
 	//	*Request_StoreYjsUpdate
 	//	*Request_CompactYjsDocument
+	//	*Request_ListDocuments
+	//	*Request_ReadChanges
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2322,6 +2324,24 @@ func (x *Request) GetCompactYjsDocument() *CompactYjsDocument {
 	return nil
 }
 
+func (x *Request) GetListDocuments() *ListDocuments {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListDocuments); ok {
+			return x.ListDocuments
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadChanges() *ReadChanges {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReadChanges); ok {
+			return x.ReadChanges
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -2361,6 +2381,15 @@ type Request_CompactYjsDocument struct {
 	CompactYjsDocument *CompactYjsDocument `protobuf:"bytes,9,opt,name=compact_yjs_document,json=compactYjsDocument,proto3,oneof"`
 }
 
+type Request_ListDocuments struct {
+	// For these two, document_id is a prefix, which may be empty. They need "read" on that prefix.
+	ListDocuments *ListDocuments `protobuf:"bytes,20,opt,name=list_documents,json=listDocuments,proto3,oneof"`
+}
+
+type Request_ReadChanges struct {
+	ReadChanges *ReadChanges `protobuf:"bytes,21,opt,name=read_changes,json=readChanges,proto3,oneof"`
+}
+
 func (*Request_Read) isRequest_Operation() {}
 
 func (*Request_Create) isRequest_Operation() {}
@@ -2374,6 +2403,365 @@ func (*Request_Delete) isRequest_Operation() {}
 func (*Request_StoreYjsUpdate) isRequest_Operation() {}
 
 func (*Request_CompactYjsDocument) isRequest_Operation() {}
+
+func (*Request_ListDocuments) isRequest_Operation() {}
+
+func (*Request_ReadChanges) isRequest_Operation() {}
+
+// ListDocuments asks for the next documents that the prefix covers, in the order of their IDs' UTF-8 bytes.
+type ListDocuments struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last ID that the client has.
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// At most 1,000. 0 means 1,000.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDocuments) Reset() {
+	*x = ListDocuments{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDocuments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDocuments) ProtoMessage() {}
+
+func (x *ListDocuments) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDocuments.ProtoReflect.Descriptor instead.
+func (*ListDocuments) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListDocuments) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListDocuments) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// DocumentList answers ListDocuments.
+type DocumentList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Documents     []*ListedDocument      `protobuf:"bytes,1,rep,name=documents,proto3" json:"documents,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DocumentList) Reset() {
+	*x = DocumentList{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DocumentList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DocumentList) ProtoMessage() {}
+
+func (x *DocumentList) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DocumentList.ProtoReflect.Descriptor instead.
+func (*DocumentList) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *DocumentList) GetDocuments() []*ListedDocument {
+	if x != nil {
+		return x.Documents
+	}
+	return nil
+}
+
+func (x *DocumentList) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// ListedDocument describes a document. Each field but its ID may lag by 30 s.
+type ListedDocument struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Seq       uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Unix time of the last change, or 0 if release 0.3.0 or an earlier one made it.
+	UpdatedAtMs   int64 `protobuf:"varint,4,opt,name=updated_at_ms,json=updatedAtMs,proto3" json:"updated_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedDocument) Reset() {
+	*x = ListedDocument{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedDocument) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedDocument) ProtoMessage() {}
+
+func (x *ListedDocument) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedDocument.ProtoReflect.Descriptor instead.
+func (*ListedDocument) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListedDocument) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ListedDocument) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *ListedDocument) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ListedDocument) GetUpdatedAtMs() int64 {
+	if x != nil {
+		return x.UpdatedAtMs
+	}
+	return 0
+}
+
+// ReadChanges asks for documents that the prefix covers, and that have changed since the cursor.
+type ReadChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the last ChangePage for this prefix. Empty selects every document.
+	Cursor        string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChanges) Reset() {
+	*x = ReadChanges{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChanges) ProtoMessage() {}
+
+func (x *ReadChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChanges.ProtoReflect.Descriptor instead.
+func (*ReadChanges) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ReadChanges) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+// ChangePage answers ReadChanges.
+type ChangePage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Cursor  string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Further changes may be waiting.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangePage) Reset() {
+	*x = ChangePage{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangePage) ProtoMessage() {}
+
+func (x *ChangePage) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
+func (*ChangePage) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ChangePage) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ChangePage) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ChangePage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// Change says that a document has reached at least seq in the history with history_id, or was deleted.
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	HistoryId     uint64                 `protobuf:"varint,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Change) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Change) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Change) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Change) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
 
 // StoreYjsUpdate stores the new part of a Yjs update of any size as one edit. The connection's next
 // message has the same ID, and the update as its yjs_update.
@@ -2394,7 +2782,7 @@ type StoreYjsUpdate struct {
 
 func (x *StoreYjsUpdate) Reset() {
 	*x = StoreYjsUpdate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2794,7 @@ func (x *StoreYjsUpdate) String() string {
 func (*StoreYjsUpdate) ProtoMessage() {}
 
 func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2807,7 @@ func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreYjsUpdate.ProtoReflect.Descriptor instead.
 func (*StoreYjsUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoreYjsUpdate) GetHistoryId() uint64 {
@@ -2459,7 +2847,7 @@ type CompactYjsDocument struct {
 
 func (x *CompactYjsDocument) Reset() {
 	*x = CompactYjsDocument{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2859,7 @@ func (x *CompactYjsDocument) String() string {
 func (*CompactYjsDocument) ProtoMessage() {}
 
 func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2872,7 @@ func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactYjsDocument.ProtoReflect.Descriptor instead.
 func (*CompactYjsDocument) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
 }
 
 // Read is a linearizable read of one page.
@@ -2504,7 +2892,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2904,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2917,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -2574,7 +2962,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2974,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2987,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Create) GetGeneratesId() bool {
@@ -2625,7 +3013,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +3025,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +3038,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
 }
 
 // Move moves the document to a site.
@@ -2664,7 +3052,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +3064,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +3077,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Move) GetSite() string {
@@ -2719,7 +3107,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +3119,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +3132,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Fence) GetCount() uint64 {
@@ -2770,7 +3158,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +3170,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +3183,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
 }
 
 // Response answers a Request.
@@ -2814,14 +3202,16 @@ type Response struct {
 	// For StoreYjsUpdate: the edits up to this seq hold all of the update.
 	Seq *uint64 `protobuf:"varint,7,opt,name=seq,proto3,oneof" json:"seq,omitempty"`
 	// For Create with generates_id.
-	DocumentId    *string `protobuf:"bytes,15,opt,name=document_id,json=documentId,proto3,oneof" json:"document_id,omitempty"`
+	DocumentId    *string       `protobuf:"bytes,15,opt,name=document_id,json=documentId,proto3,oneof" json:"document_id,omitempty"`
+	DocumentList  *DocumentList `protobuf:"bytes,20,opt,name=document_list,json=documentList,proto3" json:"document_list,omitempty"`
+	ChangePage    *ChangePage   `protobuf:"bytes,21,opt,name=change_page,json=changePage,proto3" json:"change_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +3223,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +3236,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Response) GetError() *Error {
@@ -2905,6 +3295,20 @@ func (x *Response) GetDocumentId() string {
 	return ""
 }
 
+func (x *Response) GetDocumentList() *DocumentList {
+	if x != nil {
+		return x.DocumentList
+	}
+	return nil
+}
+
+func (x *Response) GetChangePage() *ChangePage {
+	if x != nil {
+		return x.ChangePage
+	}
+	return nil
+}
+
 // Location says where a document is.
 type Location struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2926,7 +3330,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3342,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3355,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Location) GetOwner() string {
@@ -3024,7 +3428,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3440,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3453,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Replica) GetSite() string {
@@ -3093,7 +3497,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3509,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3522,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Ping) GetNonce() uint32 {
@@ -3142,7 +3546,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3558,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3571,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Pong) GetNonce() uint32 {
@@ -3203,7 +3607,7 @@ type Busy struct {
 
 func (x *Busy) Reset() {
 	*x = Busy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3619,7 @@ func (x *Busy) String() string {
 func (*Busy) ProtoMessage() {}
 
 func (x *Busy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3632,7 @@ func (x *Busy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busy.ProtoReflect.Descriptor instead.
 func (*Busy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Busy) GetDurationMs() uint32 {
@@ -3264,7 +3668,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3680,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3693,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Error) GetCode() string {
@@ -3520,7 +3924,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\rTokenExpiring\"$\n" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\a\n" +
-	"\x05Close\"\xed\x03\n" +
+	"\x05Close\"\xfb\x04\n" +
 	"\aRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x14\n" +
@@ -3531,8 +3935,35 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x04move\x18\x06 \x01(\v2\x16.bivane.client.v1.MoveH\x00R\x04move\x122\n" +
 	"\x06delete\x18\a \x01(\v2\x18.bivane.client.v1.DeleteH\x00R\x06delete\x12L\n" +
 	"\x10store_yjs_update\x18\b \x01(\v2 .bivane.client.v1.StoreYjsUpdateH\x00R\x0estoreYjsUpdate\x12X\n" +
-	"\x14compact_yjs_document\x18\t \x01(\v2$.bivane.client.v1.CompactYjsDocumentH\x00R\x12compactYjsDocumentB\v\n" +
-	"\toperation\"\xa1\x01\n" +
+	"\x14compact_yjs_document\x18\t \x01(\v2$.bivane.client.v1.CompactYjsDocumentH\x00R\x12compactYjsDocument\x12H\n" +
+	"\x0elist_documents\x18\x14 \x01(\v2\x1f.bivane.client.v1.ListDocumentsH\x00R\rlistDocuments\x12B\n" +
+	"\fread_changes\x18\x15 \x01(\v2\x1d.bivane.client.v1.ReadChangesH\x00R\vreadChangesB\v\n" +
+	"\toperation\";\n" +
+	"\rListDocuments\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"b\n" +
+	"\fDocumentList\x12>\n" +
+	"\tdocuments\x18\x01 \x03(\v2 .bivane.client.v1.ListedDocumentR\tdocuments\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"u\n" +
+	"\x0eListedDocument\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\"\n" +
+	"\rupdated_at_ms\x18\x04 \x01(\x03R\vupdatedAtMs\"%\n" +
+	"\vReadChanges\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"l\n" +
+	"\n" +
+	"ChangePage\x122\n" +
+	"\achanges\x18\x01 \x03(\v2\x18.bivane.client.v1.ChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"c\n" +
+	"\x06Change\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x03 \x01(\x04R\thistoryId\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xa1\x01\n" +
 	"\x0eStoreYjsUpdate\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12!\n" +
@@ -3563,7 +3994,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05Fence\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x19\n" +
 	"\bis_retry\x18\x02 \x01(\bR\aisRetry\"\b\n" +
-	"\x06Delete\"\xe2\x02\n" +
+	"\x06Delete\"\xe6\x03\n" +
 	"\bResponse\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.bivane.client.v1.ErrorR\x05error\x12-\n" +
 	"\x05route\x18\x02 \x01(\v2\x17.bivane.client.v1.RouteR\x05route\x12*\n" +
@@ -3573,7 +4004,10 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x15\n" +
 	"\x03seq\x18\a \x01(\x04H\x00R\x03seq\x88\x01\x01\x12$\n" +
 	"\vdocument_id\x18\x0f \x01(\tH\x01R\n" +
-	"documentId\x88\x01\x01B\x06\n" +
+	"documentId\x88\x01\x01\x12C\n" +
+	"\rdocument_list\x18\x14 \x01(\v2\x1e.bivane.client.v1.DocumentListR\fdocumentList\x12=\n" +
+	"\vchange_page\x18\x15 \x01(\v2\x1c.bivane.client.v1.ChangePageR\n" +
+	"changePageB\x06\n" +
 	"\x04_seqB\x0e\n" +
 	"\f_document_id\"\x98\x02\n" +
 	"\bLocation\x12\x14\n" +
@@ -3622,7 +4056,7 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 	return file_bivane_client_v1_client_proto_rawDescData
 }
 
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: bivane.client.v1.ClientFrame
 	(*ServerFrame)(nil),        // 1: bivane.client.v1.ServerFrame
@@ -3650,21 +4084,27 @@ var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*RefreshToken)(nil),       // 23: bivane.client.v1.RefreshToken
 	(*Close)(nil),              // 24: bivane.client.v1.Close
 	(*Request)(nil),            // 25: bivane.client.v1.Request
-	(*StoreYjsUpdate)(nil),     // 26: bivane.client.v1.StoreYjsUpdate
-	(*CompactYjsDocument)(nil), // 27: bivane.client.v1.CompactYjsDocument
-	(*Read)(nil),               // 28: bivane.client.v1.Read
-	(*Create)(nil),             // 29: bivane.client.v1.Create
-	(*Locate)(nil),             // 30: bivane.client.v1.Locate
-	(*Move)(nil),               // 31: bivane.client.v1.Move
-	(*Fence)(nil),              // 32: bivane.client.v1.Fence
-	(*Delete)(nil),             // 33: bivane.client.v1.Delete
-	(*Response)(nil),           // 34: bivane.client.v1.Response
-	(*Location)(nil),           // 35: bivane.client.v1.Location
-	(*Replica)(nil),            // 36: bivane.client.v1.Replica
-	(*Ping)(nil),               // 37: bivane.client.v1.Ping
-	(*Pong)(nil),               // 38: bivane.client.v1.Pong
-	(*Busy)(nil),               // 39: bivane.client.v1.Busy
-	(*Error)(nil),              // 40: bivane.client.v1.Error
+	(*ListDocuments)(nil),      // 26: bivane.client.v1.ListDocuments
+	(*DocumentList)(nil),       // 27: bivane.client.v1.DocumentList
+	(*ListedDocument)(nil),     // 28: bivane.client.v1.ListedDocument
+	(*ReadChanges)(nil),        // 29: bivane.client.v1.ReadChanges
+	(*ChangePage)(nil),         // 30: bivane.client.v1.ChangePage
+	(*Change)(nil),             // 31: bivane.client.v1.Change
+	(*StoreYjsUpdate)(nil),     // 32: bivane.client.v1.StoreYjsUpdate
+	(*CompactYjsDocument)(nil), // 33: bivane.client.v1.CompactYjsDocument
+	(*Read)(nil),               // 34: bivane.client.v1.Read
+	(*Create)(nil),             // 35: bivane.client.v1.Create
+	(*Locate)(nil),             // 36: bivane.client.v1.Locate
+	(*Move)(nil),               // 37: bivane.client.v1.Move
+	(*Fence)(nil),              // 38: bivane.client.v1.Fence
+	(*Delete)(nil),             // 39: bivane.client.v1.Delete
+	(*Response)(nil),           // 40: bivane.client.v1.Response
+	(*Location)(nil),           // 41: bivane.client.v1.Location
+	(*Replica)(nil),            // 42: bivane.client.v1.Replica
+	(*Ping)(nil),               // 43: bivane.client.v1.Ping
+	(*Pong)(nil),               // 44: bivane.client.v1.Pong
+	(*Busy)(nil),               // 45: bivane.client.v1.Busy
+	(*Error)(nil),              // 46: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	2,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
@@ -3675,50 +4115,56 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	23, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
 	24, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
 	25, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
-	37, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
+	43, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
 	4,  // 9: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
 	10, // 10: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
 	13, // 11: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
 	16, // 12: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
 	20, // 13: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	40, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	40, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	46, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	46, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
 	22, // 16: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
-	34, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
-	38, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	40, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	40, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
-	39, // 21: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
+	40, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
+	44, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
+	46, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	46, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	45, // 21: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
 	5,  // 22: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
 	8,  // 23: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
 	7,  // 24: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
 	5,  // 25: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
 	11, // 26: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
 	14, // 27: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	40, // 28: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	46, // 28: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
 	11, // 29: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
 	15, // 30: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
 	17, // 31: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
 	18, // 32: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
 	21, // 33: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
-	28, // 34: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
-	29, // 35: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
-	30, // 36: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
-	31, // 37: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	33, // 38: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
-	26, // 39: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
-	27, // 40: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
-	32, // 41: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
-	40, // 42: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	11, // 43: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	16, // 44: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	35, // 45: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	36, // 46: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	34, // 34: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
+	35, // 35: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
+	36, // 36: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
+	37, // 37: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
+	39, // 38: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	32, // 39: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
+	33, // 40: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
+	26, // 41: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
+	29, // 42: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
+	28, // 43: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
+	31, // 44: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
+	38, // 45: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	46, // 46: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	11, // 47: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	16, // 48: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	41, // 49: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	27, // 50: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
+	30, // 51: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
+	42, // 52: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -3767,20 +4213,22 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_Delete)(nil),
 		(*Request_StoreYjsUpdate)(nil),
 		(*Request_CompactYjsDocument)(nil),
+		(*Request_ListDocuments)(nil),
+		(*Request_ReadChanges)(nil),
 	}
-	file_bivane_client_v1_client_proto_msgTypes[26].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[28].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[29].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[31].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[32].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[34].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[35].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[37].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[40].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

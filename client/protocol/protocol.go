@@ -22,6 +22,8 @@ const (
 	MaxPresenceBytes       = 16 << 10
 	MaxTokenBytes          = 8 << 10
 	MaxUnacknowledgedEdits = 256
+	MaxListedDocuments     = 1000
+	MaxCursorBytes         = 16 << 10
 )
 
 // Codes of retryable errors.
@@ -69,6 +71,8 @@ const (
 	CodeTokenExpired        = "token_expired"
 	CodePermissionDenied    = "permission_denied"
 	CodeOriginForbidden     = "origin_forbidden"
+	CodeUpgradePending      = "upgrade_pending"
+	CodeInvalidCursor       = "invalid_cursor"
 )
 
 // retryAfterMs holds the suggested delay of each retryable code. It is short where the node has already
@@ -99,6 +103,14 @@ func ValidateDocumentID(documentID string) *Error {
 		return NewError(CodeInvalidDocumentID, "the document ID %q is not allowed, because browsers cannot send it", documentID)
 	}
 	return validateID(CodeInvalidDocumentID, "document ID", documentID)
+}
+
+// ValidatePrefix returns nil if value, which name describes, is empty or could start a document ID.
+func ValidatePrefix(name, value string) *Error {
+	if value == "" {
+		return nil
+	}
+	return validateID(CodeInvalidRequest, name, value)
 }
 
 // ValidateClientID returns nil if clientID is legal.

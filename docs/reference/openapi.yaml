@@ -9,7 +9,65 @@ servers:
 security:
   - token: []
 paths:
+  /v1/changes:
+    get:
+      operationId: readChanges
+      summary: Read the documents that have changed since a cursor. Needs "read" on the prefix.
+      parameters:
+        - { name: prefix, in: query, schema: { type: string } }
+        - { name: cursor, in: query, description: "From the last answer. Without it, every document.", schema: { type: string } }
+        - { name: wait_s, in: query, description: "How long to wait for a change. More than 50 counts as 50.", schema: { type: integer, minimum: 0 } }
+      responses:
+        "200":
+          description: A page of changes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, cursor, more]
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, seq, history_id, deleted]
+                      properties:
+                        id: { type: string }
+                        seq: { type: integer }
+                        history_id: { type: integer }
+                        deleted: { type: boolean }
+                  cursor: { type: string }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/docs:
+    get:
+      operationId: listDocuments
+      summary: List documents in ID order. Needs "read" on the prefix.
+      parameters:
+        - { name: prefix, in: query, schema: { type: string } }
+        - { name: after, in: query, description: "The last ID of the previous page.", schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 1000 } }
+      responses:
+        "200":
+          description: A page of documents.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [documents, more]
+                properties:
+                  documents:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, seq, size_bytes]
+                      properties:
+                        id: { type: string }
+                        seq: { type: integer }
+                        size_bytes: { type: integer }
+                        updated_at: { type: string, format: date-time }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Problem" }
     post:
       operationId: createDocumentWithPrefix
       summary: Create a document with a generated ID. Needs "write". A retry creates another document.
@@ -308,6 +366,8 @@ components:
             - history_changed
             - client_id_taken
             - move_refused
+            - invalid_cursor
+            - upgrade_pending
             - edit_too_large
             - document_too_large
             - invalid_request

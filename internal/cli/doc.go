@@ -53,6 +53,8 @@ func newDocCommand() *cobra.Command {
 		flags.newCommand("locate ID", "Show a document's owner and replicas, the route to it, and why it is there",
 			cobra.ExactArgs(1), (*docCall).locateDocument),
 		newDocMoveCommand(flags),
+		newDocListCommand(flags),
+		newDocChangesCommand(flags),
 		flags.newCommand("delete ID", "Erase a document; its ID can never be used again", cobra.ExactArgs(1), (*docCall).deleteDocument),
 	)
 	refuseConflictingFlags(command)

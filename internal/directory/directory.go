@@ -55,12 +55,13 @@ func New(
 
 // PrepareCommand returns the command that the owner of the home shard with shardKey proposes for requested.
 func (d *Directory) PrepareCommand(shardKey string, requested *wire.ShardCommand) *wire.ShardCommand {
-	if len(requested.Updates) == 0 {
-		return requested
-	}
+	isFinalized := d.env.ClusterVersion.IsFinalized()
 	command := &wire.ShardCommand{
 		Create: requested.Create, Abort: requested.Abort, Replaced: requested.Replaced, IsSpeculative: requested.IsSpeculative,
-		Updates: requested.Updates, UsesLineage: d.env.ClusterVersion.IsFinalized(),
+		Updates: requested.Updates, UsesLineage: isFinalized && len(requested.Updates) > 0,
+	}
+	if isFinalized && (command.Create != nil || len(command.Updates) > 0) {
+		command.TimeMs = max(1, d.env.Clock.WallTime().UnixMilli())
 	}
 	// After a complete revival, clients may have seen an ID free, so only its deletion may still be claimed.
 	if revival := d.findRevival(shardKey); revival != nil && !IsRevivalIncomplete(revival) {

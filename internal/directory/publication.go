@@ -76,6 +76,18 @@ func (d *Directory) PublishTombstone(key string, tombstone *wire.Record, done fu
 	})
 }
 
+// AwaitTombstone calls done when the home shard has the deletion that replica has applied, so that no later listing has
+// the document. A deletion does not depend on its home shard, so the wait ends after registrationStallTimeout.
+func (d *Directory) AwaitTombstone(replica *replication.Replica, done func()) {
+	timer := d.env.Clock.AfterFunc(registrationStallTimeout, done)
+	command := &wire.ShardCommand{Updates: []*wire.KeyedRecord{{Key: replica.Key(), Record: replica.Record()}}}
+	d.writeHomeShard(replica.Key(), command, func(*wire.Record, *wire.Error) {
+		if timer.IsPending() {
+			timer.Reset(0)
+		}
+	})
+}
+
 // DeferPublication publishes a record whose configuration is not new, when the node has CPU to spare.
 // Until then the previous record still leads to this replica. If only the epoch is new, it renews the hints.
 func (d *Directory) DeferPublication(replica *replication.Replica) {

@@ -153,3 +153,11 @@ func (d *Directory) CheckIssuer(group *wire.KeyedRecord) *wire.Error {
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's home shard was revived during its creation")
 }
+
+// GetRevivedHistoryID returns Shard.HistoryID of the home shard with shardKey since its last revival, or 0 if it has had none.
+func (d *Directory) GetRevivedHistoryID(shardKey string) uint64 {
+	if configuration := d.findRevivedConfiguration(shardKey); configuration != nil {
+		return location.GetHistoryID(configuration)
+	}
+	return 0
+}

@@ -20,6 +20,8 @@ const (
 	// reregisteredPrefix marks the keys whose registration came from an update instead of a creation.
 	// Only applyLegacyUpdate uses the value.
 	reregisteredPrefix = "u"
+	// summaries.go describes these.
+	summaryPrefix, changePrefix, segmentChangePrefix = "s", "c", "t"
 )
 
 const (
@@ -37,6 +39,8 @@ const (
 type Shard struct {
 	replica     *replication.Replica
 	recordCount uint64
+	// applying describes the entry that Apply has last received.
+	applying stamp
 	// The first proposedCount proposals are in the log, and the first appliedCount await only their reply.
 	proposals                   []*proposal
 	proposedCount, appliedCount int
@@ -146,7 +150,12 @@ func (s *Shard) Flush() {
 
 // Apply implements replication.StateMachine.
 func (s *Shard) Apply(entry *wire.Entry) {
-	registered := s.applyCommand(disk.Decode[wire.ShardCommand](entry.Data))
+	command := disk.Decode[wire.ShardCommand](entry.Data)
+	s.applying = stamp{position: entry.Index, timeMs: command.TimeMs}
+	registered := s.applyCommand(command)
+	for _, summary := range command.Summaries {
+		s.applySummary(summary)
+	}
 	if first, last := s.replica.AppliedRange(); last-first >= 2*retainedEntryCount {
 		s.replica.TruncateLog(last - retainedEntryCount)
 	}
@@ -219,6 +228,7 @@ func (s *Shard) isRegained(key string) bool {
 // storeRecord writes the count together with the record, because a command that is applied again adds none.
 func (s *Shard) storeRecord(group *wire.KeyedRecord, previous *wire.Record) {
 	s.replica.Values().Set(recordPrefix+group.Key, disk.Encode(group.Record))
+	s.summarizeRegistration(group, previous)
 	if previous == nil {
 		s.recordCount++
 		s.replica.Values().Set(countName, binary.AppendUvarint(nil, s.recordCount))
@@ -243,7 +253,7 @@ func (s *Shard) StopOwnership() {
 
 // SizeBytes implements replication.StateMachine.
 func (s *Shard) SizeBytes() uint64 {
-	const bytesPerRecord = 320
+	const bytesPerRecord = 480
 	first, last := s.replica.AppliedRange()
 	return bytesPerRecord * (s.recordCount + last + 2 - first)
 }

@@ -40,6 +40,7 @@ const (
 	yjsPrefix       = "/yjs/"
 	socketPath      = "/v1/ws"
 	sitesPath       = "/v1/sites"
+	changesPath     = "/v1/changes"
 )
 
 // Config connects a Gateway to its node. Service, Gate and YjsQueue are required, and all parts are goroutine-safe.
@@ -113,6 +114,7 @@ func New(config Config) (*Gateway, error) {
 	g.yjs.StartReleaser()
 	g.documents = httpapi.New(httpapi.Config{
 		Yjs: g.compaction, Service: g.compaction.ClientService(), Verifier: config.Verifier, Gate: config.Gate, CountError: countError,
+		IsStopping: g.shuttingDown.Load,
 	})
 	g.native = native.New(native.Config{
 		Service: g.compaction.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
@@ -154,6 +156,8 @@ func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, protocol.NewError(protocol.CodeUnavailable, "the network of node %s is slow: use another node of site %s", g.config.Node, g.config.Site))
 	case path+"/" == documentsPrefix:
 		g.documents.ServeCollection(w, r)
+	case path == changesPath:
+		g.documents.ServeChanges(w, r)
 	case strings.HasPrefix(path, documentsPrefix):
 		g.documents.ServeDocument(w, r, path[len(documentsPrefix):])
 	case strings.HasPrefix(path, yjsPrefix):

@@ -128,7 +128,7 @@ func TestEveryFabricErrorHasItsStatus(t *testing.T) {
 		isRetryable := failure.IsRetryable() || failure.Code == wire.ErrorCode_ERROR_CODE_FENCED
 		require.Equal(t, isRetryable, outcome[:3] == "503" || outcome[:3] == "429", outcome)
 		require.Equal(t, isRetryable, header.Get("Retry-After") == "1", outcome)
-		require.Equal(t, strings.HasPrefix(outcome[4:], "invalid_") || number == 0, outcome[:3] == "400", outcome)
+		require.Equal(t, strings.HasPrefix(outcome[4:], "invalid_") && outcome != "410 invalid_cursor" || number == 0, outcome[:3] == "400", outcome)
 	}
 }
 

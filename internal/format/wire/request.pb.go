@@ -112,35 +112,39 @@ const (
 	ErrorCode_ERROR_CODE_CLIENT_EXPIRED         ErrorCode = 32
 	ErrorCode_ERROR_CODE_INVALID_YJS_UPDATE     ErrorCode = 40
 	ErrorCode_ERROR_CODE_MISSING_YJS_DEPENDENCY ErrorCode = 41
+	ErrorCode_ERROR_CODE_UPGRADE_PENDING        ErrorCode = 380
+	ErrorCode_ERROR_CODE_INVALID_CURSOR         ErrorCode = 381
 )
 
 // Enum value maps for ErrorCode.
 var (
 	ErrorCode_name = map[int32]string{
-		0:  "ERROR_CODE_UNSPECIFIED",
-		1:  "ERROR_CODE_REDIRECT",
-		2:  "ERROR_CODE_UNAVAILABLE",
-		3:  "ERROR_CODE_OVERLOADED",
-		4:  "ERROR_CODE_SITE_ISOLATED",
-		5:  "ERROR_CODE_RECOVERY_BLOCKED",
-		6:  "ERROR_CODE_NOT_INITIALIZED",
-		7:  "ERROR_CODE_NOT_FOUND",
-		8:  "ERROR_CODE_DELETED",
-		9:  "ERROR_CODE_CLIENT_SEQ_GAP",
-		10: "ERROR_CODE_CLIENT_SEQ_REUSED",
-		11: "ERROR_CODE_ALREADY_APPLIED",
-		12: "ERROR_CODE_EXPECTED_SEQ_MISMATCH",
-		13: "ERROR_CODE_SNAPSHOT_BEYOND_END",
-		14: "ERROR_CODE_EDIT_TOO_LARGE",
-		15: "ERROR_CODE_DOCUMENT_TOO_LARGE",
-		16: "ERROR_CODE_INVALID_REQUEST",
-		17: "ERROR_CODE_MOVE_REFUSED",
-		18: "ERROR_CODE_FENCED",
-		30: "ERROR_CODE_HISTORY_CHANGED",
-		31: "ERROR_CODE_CLIENT_ID_TAKEN",
-		32: "ERROR_CODE_CLIENT_EXPIRED",
-		40: "ERROR_CODE_INVALID_YJS_UPDATE",
-		41: "ERROR_CODE_MISSING_YJS_DEPENDENCY",
+		0:   "ERROR_CODE_UNSPECIFIED",
+		1:   "ERROR_CODE_REDIRECT",
+		2:   "ERROR_CODE_UNAVAILABLE",
+		3:   "ERROR_CODE_OVERLOADED",
+		4:   "ERROR_CODE_SITE_ISOLATED",
+		5:   "ERROR_CODE_RECOVERY_BLOCKED",
+		6:   "ERROR_CODE_NOT_INITIALIZED",
+		7:   "ERROR_CODE_NOT_FOUND",
+		8:   "ERROR_CODE_DELETED",
+		9:   "ERROR_CODE_CLIENT_SEQ_GAP",
+		10:  "ERROR_CODE_CLIENT_SEQ_REUSED",
+		11:  "ERROR_CODE_ALREADY_APPLIED",
+		12:  "ERROR_CODE_EXPECTED_SEQ_MISMATCH",
+		13:  "ERROR_CODE_SNAPSHOT_BEYOND_END",
+		14:  "ERROR_CODE_EDIT_TOO_LARGE",
+		15:  "ERROR_CODE_DOCUMENT_TOO_LARGE",
+		16:  "ERROR_CODE_INVALID_REQUEST",
+		17:  "ERROR_CODE_MOVE_REFUSED",
+		18:  "ERROR_CODE_FENCED",
+		30:  "ERROR_CODE_HISTORY_CHANGED",
+		31:  "ERROR_CODE_CLIENT_ID_TAKEN",
+		32:  "ERROR_CODE_CLIENT_EXPIRED",
+		40:  "ERROR_CODE_INVALID_YJS_UPDATE",
+		41:  "ERROR_CODE_MISSING_YJS_DEPENDENCY",
+		380: "ERROR_CODE_UPGRADE_PENDING",
+		381: "ERROR_CODE_INVALID_CURSOR",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":            0,
@@ -167,6 +171,8 @@ var (
 		"ERROR_CODE_CLIENT_EXPIRED":         32,
 		"ERROR_CODE_INVALID_YJS_UPDATE":     40,
 		"ERROR_CODE_MISSING_YJS_DEPENDENCY": 41,
+		"ERROR_CODE_UPGRADE_PENDING":        380,
+		"ERROR_CODE_INVALID_CURSOR":         381,
 	}
 )
 
@@ -295,6 +301,10 @@ type Request struct {
 	//	*Request_ShardList
 	//	*Request_Restore
 	//	*Request_Relocate
+	//	*Request_PublishSummaries
+	//	*Request_Summarize
+	//	*Request_ListDocuments
+	//	*Request_ReadChanges
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -566,6 +576,42 @@ func (x *Request) GetRelocate() *Relocate {
 	return nil
 }
 
+func (x *Request) GetPublishSummaries() *PublishSummaries {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_PublishSummaries); ok {
+			return x.PublishSummaries
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSummarize() *Summarize {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Summarize); ok {
+			return x.Summarize
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListDocuments() *ListDocuments {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListDocuments); ok {
+			return x.ListDocuments
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadChanges() *ReadChanges {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReadChanges); ok {
+			return x.ReadChanges
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -622,6 +668,22 @@ type Request_Relocate struct {
 	Relocate *Relocate `protobuf:"bytes,53,opt,name=relocate,proto3,oneof"`
 }
 
+type Request_PublishSummaries struct {
+	PublishSummaries *PublishSummaries `protobuf:"bytes,380,opt,name=publish_summaries,json=publishSummaries,proto3,oneof"`
+}
+
+type Request_Summarize struct {
+	Summarize *Summarize `protobuf:"bytes,381,opt,name=summarize,proto3,oneof"`
+}
+
+type Request_ListDocuments struct {
+	ListDocuments *ListDocuments `protobuf:"bytes,382,opt,name=list_documents,json=listDocuments,proto3,oneof"`
+}
+
+type Request_ReadChanges struct {
+	ReadChanges *ReadChanges `protobuf:"bytes,383,opt,name=read_changes,json=readChanges,proto3,oneof"`
+}
+
 func (*Request_Append) isRequest_Operation() {}
 
 func (*Request_Read) isRequest_Operation() {}
@@ -647,6 +709,14 @@ func (*Request_ShardList) isRequest_Operation() {}
 func (*Request_Restore) isRequest_Operation() {}
 
 func (*Request_Relocate) isRequest_Operation() {}
+
+func (*Request_PublishSummaries) isRequest_Operation() {}
+
+func (*Request_Summarize) isRequest_Operation() {}
+
+func (*Request_ListDocuments) isRequest_Operation() {}
+
+func (*Request_ReadChanges) isRequest_Operation() {}
 
 // EarlyRead takes a read to the owner through a voter of the home shard, while its router looks the owner up.
 type EarlyRead struct {
@@ -1970,7 +2040,11 @@ type ShardCommand struct {
 	// If the key is registered, the owner answers create with its applied record, and logs nothing.
 	IsSpeculative bool `protobuf:"varint,14,opt,name=is_speculative,json=isSpeculative,proto3" json:"is_speculative,omitempty"`
 	// Set by the owner: location.AdmitsClaim decides on updates. Otherwise the rule of release 0.3.0 does.
-	UsesLineage   bool `protobuf:"varint,16,opt,name=uses_lineage,json=usesLineage,proto3" json:"uses_lineage,omitempty"`
+	UsesLineage bool `protobuf:"varint,16,opt,name=uses_lineage,json=usesLineage,proto3" json:"uses_lineage,omitempty"`
+	// Set by the owner from cluster version 5 on: the Unix time of the command. The command then also maintains summaries.
+	TimeMs int64 `protobuf:"varint,17,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Each replaces an older one of its history.
+	Summaries     []*Summary `protobuf:"bytes,18,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2045,6 +2119,20 @@ func (x *ShardCommand) GetUsesLineage() bool {
 		return x.UsesLineage
 	}
 	return false
+}
+
+func (x *ShardCommand) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ShardCommand) GetSummaries() []*Summary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
 }
 
 // ShardRead is a linearizable read of one key's record.
@@ -2725,6 +2813,7 @@ type Response struct {
 	IsParked bool `protobuf:"varint,70,opt,name=is_parked,json=isParked,proto3" json:"is_parked,omitempty"`
 	// For Backup, with the last windows.
 	ParkedUpdates []*ParkedUpdate `protobuf:"bytes,71,rep,name=parked_updates,json=parkedUpdates,proto3" json:"parked_updates,omitempty"`
+	SummaryPage   *SummaryPage    `protobuf:"bytes,380,opt,name=summary_page,json=summaryPage,proto3" json:"summary_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2951,6 +3040,13 @@ func (x *Response) GetIsParked() bool {
 func (x *Response) GetParkedUpdates() []*ParkedUpdate {
 	if x != nil {
 		return x.ParkedUpdates
+	}
+	return nil
+}
+
+func (x *Response) GetSummaryPage() *SummaryPage {
+	if x != nil {
+		return x.SummaryPage
 	}
 	return nil
 }
@@ -3748,8 +3844,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\x84\n" +
-	"\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\x9e\f\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -3790,7 +3885,11 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"shard_list\x182 \x01(\v2\x19.bivane.wire.v1.ShardListH\x00R\tshardList\x123\n" +
 	"\arestore\x184 \x01(\v2\x17.bivane.wire.v1.RestoreH\x00R\arestore\x126\n" +
-	"\brelocate\x185 \x01(\v2\x18.bivane.wire.v1.RelocateH\x00R\brelocateB\v\n" +
+	"\brelocate\x185 \x01(\v2\x18.bivane.wire.v1.RelocateH\x00R\brelocate\x12P\n" +
+	"\x11publish_summaries\x18\xfc\x02 \x01(\v2 .bivane.wire.v1.PublishSummariesH\x00R\x10publishSummaries\x12:\n" +
+	"\tsummarize\x18\xfd\x02 \x01(\v2\x19.bivane.wire.v1.SummarizeH\x00R\tsummarize\x12G\n" +
+	"\x0elist_documents\x18\xfe\x02 \x01(\v2\x1d.bivane.wire.v1.ListDocumentsH\x00R\rlistDocuments\x12A\n" +
+	"\fread_changes\x18\xff\x02 \x01(\v2\x1b.bivane.wire.v1.ReadChangesH\x00R\vreadChangesB\v\n" +
 	"\toperation\"\x9e\x01\n" +
 	"\tEarlyRead\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12$\n" +
@@ -3900,14 +3999,16 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bRelocate\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x126\n" +
-	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xab\x02\n" +
+	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xfb\x02\n" +
 	"\fShardCommand\x123\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06create\x121\n" +
 	"\x05abort\x18\x02 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x05abort\x125\n" +
 	"\aupdates\x18\x03 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\aupdates\x122\n" +
 	"\breplaced\x18\x0f \x01(\v2\x16.bivane.wire.v1.RecordR\breplaced\x12%\n" +
 	"\x0eis_speculative\x18\x0e \x01(\bR\risSpeculative\x12!\n" +
-	"\fuses_lineage\x18\x10 \x01(\bR\vusesLineage\"\x1d\n" +
+	"\fuses_lineage\x18\x10 \x01(\bR\vusesLineage\x12\x17\n" +
+	"\atime_ms\x18\x11 \x01(\x03R\x06timeMs\x125\n" +
+	"\tsummaries\x18\x12 \x03(\v2\x17.bivane.wire.v1.SummaryR\tsummaries\"\x1d\n" +
 	"\tShardRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"J\n" +
 	"\x0eShardBatchRead\x128\n" +
@@ -3958,7 +4059,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\x98\t\n" +
+	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\xd9\t\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -3998,7 +4099,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"nextBackup\x12(\n" +
 	"\x10is_part_repeated\x18; \x01(\bR\x0eisPartRepeated\x12\x1b\n" +
 	"\tis_parked\x18F \x01(\bR\bisParked\x12C\n" +
-	"\x0eparked_updates\x18G \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\"\xa0\x01\n" +
+	"\x0eparked_updates\x18G \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\x12?\n" +
+	"\fsummary_page\x18\xfc\x02 \x01(\v2\x1b.bivane.wire.v1.SummaryPageR\vsummaryPage\"\xa0\x01\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
@@ -4084,7 +4186,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +
 	"\x1aDOCUMENT_FLAG_KEEP_DELETED\x10\x02\x12\x1c\n" +
-	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xf2\x05\n" +
+	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xb3\x06\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +
@@ -4110,7 +4212,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x1aERROR_CODE_CLIENT_ID_TAKEN\x10\x1f\x12\x1d\n" +
 	"\x19ERROR_CODE_CLIENT_EXPIRED\x10 \x12!\n" +
 	"\x1dERROR_CODE_INVALID_YJS_UPDATE\x10(\x12%\n" +
-	"!ERROR_CODE_MISSING_YJS_DEPENDENCY\x10)*7\n" +
+	"!ERROR_CODE_MISSING_YJS_DEPENDENCY\x10)\x12\x1f\n" +
+	"\x1aERROR_CODE_UPGRADE_PENDING\x10\xfc\x02\x12\x1e\n" +
+	"\x19ERROR_CODE_INVALID_CURSOR\x10\xfd\x02*7\n" +
 	"\x04Tier\x12\x10\n" +
 	"\fTIER_GATEWAY\x10\x00\x12\r\n" +
 	"\tTIER_SITE\x10\x01\x12\x0e\n" +
@@ -4173,9 +4277,15 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*Error)(nil),              // 38: bivane.wire.v1.Error
 	(*Interest)(nil),           // 39: bivane.wire.v1.Interest
 	(*Delivery)(nil),           // 40: bivane.wire.v1.Delivery
-	(*Node)(nil),               // 41: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),        // 42: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),             // 43: bivane.wire.v1.Record
+	(*PublishSummaries)(nil),   // 41: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),          // 42: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),      // 43: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),        // 44: bivane.wire.v1.ReadChanges
+	(*Node)(nil),               // 45: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),        // 46: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),             // 47: bivane.wire.v1.Record
+	(*Summary)(nil),            // 48: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),        // 49: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
@@ -4191,55 +4301,61 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	26, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
 	31, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
 	21, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	3,  // 13: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
-	9,  // 14: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	8,  // 15: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
-	6,  // 16: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
-	15, // 17: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	39, // 18: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	11, // 19: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	28, // 20: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	36, // 21: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	12, // 22: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	38, // 23: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	16, // 24: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	15, // 25: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	41, // 26: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	42, // 27: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	42, // 28: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	42, // 29: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	43, // 30: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	25, // 31: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	42, // 32: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	29, // 33: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	14, // 34: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	34, // 35: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	7,  // 36: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	30, // 37: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	38, // 38: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	43, // 39: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	33, // 40: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	36, // 41: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	37, // 42: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	43, // 43: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	12, // 44: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	27, // 45: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	29, // 46: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	28, // 47: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	7,  // 48: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	14, // 49: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	34, // 50: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	43, // 51: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 52: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 53: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 54: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	36, // 55: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	38, // 56: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	41, // 13: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	42, // 14: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	43, // 15: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	44, // 16: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	3,  // 17: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
+	9,  // 18: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	8,  // 19: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
+	6,  // 20: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
+	15, // 21: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
+	39, // 22: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	11, // 23: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	28, // 24: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	36, // 25: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	12, // 26: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	38, // 27: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	16, // 28: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	15, // 29: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
+	45, // 30: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	46, // 31: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	46, // 32: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	46, // 33: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	47, // 34: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	48, // 35: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	25, // 36: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	46, // 37: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	29, // 38: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	14, // 39: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	34, // 40: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	7,  // 41: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	30, // 42: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	38, // 43: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	47, // 44: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	33, // 45: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	36, // 46: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	37, // 47: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	47, // 48: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	12, // 49: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	27, // 50: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	29, // 51: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	28, // 52: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	7,  // 53: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	49, // 54: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	14, // 55: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	34, // 56: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	47, // 57: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 58: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 59: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 60: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	36, // 61: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	38, // 62: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -4247,6 +4363,7 @@ func file_bivane_wire_v1_request_proto_init() {
 	if File_bivane_wire_v1_request_proto != nil {
 		return
 	}
+	file_bivane_wire_v1_listing_proto_init()
 	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_request_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Append)(nil),
@@ -4262,6 +4379,10 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_ShardList)(nil),
 		(*Request_Restore)(nil),
 		(*Request_Relocate)(nil),
+		(*Request_PublishSummaries)(nil),
+		(*Request_Summarize)(nil),
+		(*Request_ListDocuments)(nil),
+		(*Request_ReadChanges)(nil),
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[2].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[5].OneofWrappers = []any{}

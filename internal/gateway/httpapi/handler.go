@@ -28,6 +28,8 @@ type Config struct {
 	Gate       *capacity.Gate
 	CountError func(*protocol.Error)
 	Yjs        Yjs
+	// IsStopping reports that the node waits for its requests to end.
+	IsStopping func() bool
 }
 
 // Handler serves the paths under /v1/docs/.
@@ -43,6 +45,8 @@ type endpoint struct {
 	// parameters are those that serve reads. Every endpoint also takes history_id.
 	parameters []string
 	hasBody    bool
+	// isForPrefix makes the target a prefix, and not a document.
+	isForPrefix bool
 }
 
 var (
@@ -85,8 +89,10 @@ func (h *Handler) ServeDocument(w http.ResponseWriter, r *http.Request, path str
 // ServeCollection serves a request whose path is /v1/docs.
 func (h *Handler) ServeCollection(w http.ResponseWriter, r *http.Request) {
 	h.serveCall(w, r, func(c *call) (failure *protocol.Error) {
-		if r.Method != http.MethodPost {
-			return problem.RefuseMethod(w, r, http.MethodPost)
+		if r.Method == http.MethodGet {
+			return c.servePrefixEndpoint(listEndpoint)
+		} else if r.Method != http.MethodPost {
+			return problem.RefuseMethod(w, r, http.MethodGet, http.MethodPost)
 		}
 		selected := endpoint{permission: auth.Write, serve: (*call).createWithGeneratedID, parameters: []string{"prefix"}}
 		query := parseQuery(r.URL.RawQuery, selected.parameters)
@@ -131,7 +137,11 @@ func (c *call) dispatchMethod(escapedID string, methods map[string]endpoint) (fa
 }
 
 func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
-	grant, failure := c.config.Verifier.Authorize(auth.GetBearerToken(c.request), c.target.DocumentID, selected.permission)
+	authorize := c.config.Verifier.Authorize
+	if selected.isForPrefix {
+		authorize = c.config.Verifier.AuthorizePrefix
+	}
+	grant, failure := authorize(auth.GetBearerToken(c.request), c.target.DocumentID, selected.permission)
 	if failure != nil {
 		return failure
 	}

@@ -25,7 +25,11 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 	}
 	converted, permission, failure := convertRequest(request)
 	if failure == nil {
-		_, failure = c.config.Verifier.Authorize(request.Token, request.DocumentId, permission)
+		authorize := c.config.Verifier.Authorize
+		if request.GetListDocuments() != nil || request.GetReadChanges() != nil {
+			authorize = c.config.Verifier.AuthorizePrefix
+		}
+		_, failure = authorize(request.Token, request.DocumentId, permission)
 	}
 	if failure != nil {
 		c.sendResponse(id, &protocol.Response{Error: failure})
@@ -65,6 +69,11 @@ func (c *connection) answerRequest(id uint32, response *wire.Response, finish fu
 	if response.DocumentId != "" {
 		converted.DocumentId = &response.DocumentId
 	}
+	if page := response.SummaryPage; page.GetCursor() != "" {
+		converted.ChangePage = convert.ChangePage(page)
+	} else if page != nil {
+		converted.DocumentList = convert.DocumentList(page)
+	}
 	if page := response.Page; pagememo.IsLarge(page) {
 		go func() {
 			defer finish()
@@ -87,6 +96,14 @@ func convertRequest(request *protocol.Request) (_ *wire.Request, _ auth.Permissi
 	if request.GetCreate().GetGeneratesId() {
 		request.DocumentId, failure = convert.DrawIDStem(request.DocumentId)
 		return convert.NewGeneratedCreate(), auth.Write, cmp.Or(failure, checkOperationFields(request))
+	}
+	if list := request.GetListDocuments(); list != nil {
+		converted, failure := convert.NewListRequest(request.DocumentId, list.After, uint64(list.Limit))
+		return converted, auth.Read, cmp.Or(failure, checkOperationFields(request))
+	}
+	if read := request.GetReadChanges(); read != nil {
+		converted, failure := convert.NewChangesRequest(request.DocumentId, read.Cursor)
+		return converted, auth.Read, cmp.Or(failure, checkOperationFields(request))
 	}
 	if failure := validateRequest(request); failure != nil {
 		return nil, "", failure

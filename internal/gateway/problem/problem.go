@@ -34,6 +34,8 @@ var statusByCode = map[string]int{
 	protocol.CodeMissingDependency:   http.StatusConflict,
 	protocol.CodeHistoryChanged:      http.StatusConflict,
 	protocol.CodeMoveRefused:         http.StatusConflict,
+	protocol.CodeUpgradePending:      http.StatusConflict,
+	protocol.CodeInvalidCursor:       http.StatusGone,
 	protocol.CodeDeleted:             http.StatusGone,
 	protocol.CodeEditTooLarge:        http.StatusRequestEntityTooLarge,
 	protocol.CodeDocumentTooLarge:    http.StatusRequestEntityTooLarge,

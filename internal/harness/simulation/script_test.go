@@ -182,6 +182,9 @@ func (s *script) runUntilStep(step, from, to string) (sender, receiver *world.No
 // closeWithoutResumption lets the owner A close the document and then restarts it, so the next request needs an election.
 func (s *script) closeWithoutResumption() {
 	s.runFor(30 * time.Second)
+	// If the restart lost the close, A would open the document again to look for pending duties.
+	s.getNode("A").Do(func() { s.getNode("A").Environment().Disk.AfterSync(func() {}) })
+	s.runFor(time.Second)
 	s.restartNodes(s.getNode("A"))
 	s.runFor(30 * time.Second)
 	require.Nil(s.t, s.getReplica("A"))

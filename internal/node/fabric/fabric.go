@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/directory/bootstrap"
+	"github.com/bivane/fabric/internal/directory/listing"
 	"github.com/bivane/fabric/internal/directory/naming"
 	"github.com/bivane/fabric/internal/document/duty"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -110,6 +111,8 @@ type Fabric struct {
 	maintenance *maintenance.Executor
 	operations  *operations.Manager
 	duties      *duty.Scheduler
+	querier     *listing.Querier
+	summaries   *listing.Server
 
 	// health is the state of each peer that the protocol packages last heard of.
 	health        map[*link.Peer]peerHealth
@@ -168,6 +171,11 @@ func New(env *host.Environment, config Config) *Fabric {
 		StartsUnfinalized: config.StartsUnfinalized,
 	}
 	f.duties = duty.NewScheduler(env, f.links, f.engine, func() bool { return f.isDiskLow })
+	forListing := listing.Dependencies{
+		Env: env, Links: f.links, Router: f.router, Directory: f.directory, ShardIndexes: config.InitialShards, CheckShard: f.maintenance.CheckListing,
+	}
+	f.querier, f.summaries = listing.NewQuerier(forListing), listing.NewServer(forListing)
+	f.duties.SetWorker(wire.Duty_DUTY_FEED, listing.NewPublisher(forListing))
 	f.initializer.Resume()
 	f.directory.FindForgottenReplicas(config.InitialShards)
 	f.directory.FollowRevivals(f.recovery.ResumeSurveys)

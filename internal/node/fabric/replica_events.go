@@ -72,6 +72,7 @@ func (w wiring) HandleOwnershipStart(replica *replication.Replica, previous *wir
 		w.repairer.HandleShardOwnership()
 		// Earlier releases did not announce a revival.
 		w.directory.AnnounceRevival(replica)
+		w.summaries.HandleOwnershipStart(replica)
 	} else {
 		w.startDocumentOwnership(replica, cause, previousSite)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/directory/listing"
 	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -83,6 +84,10 @@ func (w wiring) serveDocument(
 			}
 			w.locateGroup(replica, found, reply)
 		}
+	case *wire.Request_Summarize:
+		replica.ReplyWhenConfirmed(reply, func() *wire.Response {
+			return &wire.Response{SummaryPage: &wire.SummaryPage{Summaries: []*wire.Summary{listing.Summarize(replica, split)}}}
+		})
 	case *wire.Request_Relocate:
 		w.repairer.RelocateReplica(replica, operation.Relocate, reply)
 	case *wire.Request_Delete:
@@ -102,6 +107,8 @@ func (w wiring) serveShard(replica *replication.Replica, shard *directory.Shard,
 		shard.Write(w.directory.PrepareCommand(replica.Key(), operation.ShardCommand), reply)
 	case *wire.Request_ShardList:
 		shard.List(operation.ShardList.AfterKey, w.maintenance.IsListingIncomplete(replica.Key()), reply)
+	case *wire.Request_PublishSummaries, *wire.Request_ListDocuments, *wire.Request_ReadChanges:
+		w.summaries.ServeRequest(replica, shard, request, reply)
 	case *wire.Request_ShardRead:
 		shard.Read(operation.ShardRead.Key, reply)
 	case *wire.Request_ShardBatchRead:
@@ -182,7 +189,7 @@ func (w wiring) deleteDocument(replica *replication.Replica, requestID uint64, r
 		next.Lineage = w.directory.ExtendLineage(replica.Key(), next)
 	}, func(isApplied bool) {
 		if isApplied {
-			reply(&wire.Response{})
+			w.directory.AwaitTombstone(replica, func() { reply(&wire.Response{}) })
 		} else {
 			reply(replication.NewRedirect())
 		}
@@ -250,6 +257,15 @@ func (w wiring) CheckReady() *wire.Error {
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED,
 		"node %q is in no cluster yet: it is joining, or `bivane init` has not run", w.env.Self.Name)
+}
+
+// SubmitQuery implements session.Handler.
+func (w wiring) SubmitQuery(request *wire.Request, done func(*wire.Response)) {
+	if failure := w.CheckReady(); failure != nil {
+		w.env.Clock.Schedule(0, func() { done(&wire.Response{Error: failure}) })
+		return
+	}
+	w.querier.Submit(request, done)
 }
 
 // CompleteID implements session.Handler.

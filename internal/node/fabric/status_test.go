@@ -135,12 +135,14 @@ func TestStatusTrafficDoesNotGrowWithDocuments(t *testing.T) {
 		}
 		return true
 	}
-	c.collectStatus()
-	emptyByteCount := byteCount
+	// The first documents give the home shards their counts and their commits.
 	c.storeClosedDocuments(2000)
-	require.Equal(t, emptyByteCount, byteCount, "nobody has asked for a status")
+	require.Zero(t, byteCount, "nobody has asked for a status")
 	require.EqualValues(t, 2000, c.collectStatus().Splits)
-	require.Less(t, byteCount-emptyByteCount, emptyByteCount*11/10)
+	firstByteCount := byteCount
+	c.storeClosedDocuments(4000)
+	require.EqualValues(t, 4000, c.collectStatus().Splits)
+	require.Less(t, byteCount-firstByteCount, firstByteCount*105/100)
 }
 
 func TestTooFewFailureDomainsAreNamedInErrorsAndStatus(t *testing.T) {

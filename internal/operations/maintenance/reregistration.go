@@ -62,6 +62,14 @@ func (e *Executor) CheckRecovery(shardKey string) *wire.Error {
 	return e.refuseUntilReregistered("whether another document has the same ID")
 }
 
+// CheckListing returns an error while the home shard with shardKey may lack the records of some documents.
+func (e *Executor) CheckListing(shardKey string) *wire.Error {
+	if !e.IsListingIncomplete(shardKey) {
+		return nil
+	}
+	return e.refuseUntilReregistered("which documents exist")
+}
+
 // refuseUntilReregistered returns a retryable error which says that question is open.
 func (e *Executor) refuseUntilReregistered(question string) *wire.Error {
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s is unknown, because %v", question,

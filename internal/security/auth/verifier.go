@@ -87,11 +87,20 @@ func (v *Verifier) AuthorizeMonitoring(token string) *protocol.Error {
 }
 
 func (v *Verifier) authorizeEmptyPrefix(token string, permission Permission) *protocol.Error {
-	grant, failure := v.verifyToken(token)
-	if failure == nil && (grant.claims.Prefix == nil || !grant.Allows("", permission)) {
-		return protocol.NewError(protocol.CodePermissionDenied, "the token does not grant %q on the empty prefix", permission)
-	}
+	_, failure := v.AuthorizePrefix(token, "", permission)
 	return failure
+}
+
+// AuthorizePrefix is Authorize for every document that prefix covers.
+func (v *Verifier) AuthorizePrefix(token, prefix string, permission Permission) (*Grant, *protocol.Error) {
+	grant, failure := v.verifyToken(token)
+	if failure != nil || grant.claims.Prefix != nil && grant.Allows(prefix, permission) {
+		return grant, failure
+	}
+	if prefix == "" {
+		return nil, protocol.NewError(protocol.CodePermissionDenied, "the token does not grant %q on the empty prefix", permission)
+	}
+	return nil, protocol.NewError(protocol.CodePermissionDenied, "the token does not grant %q on the prefix %q", permission, prefix)
 }
 
 func (v *Verifier) verifyToken(token string) (*Grant, *protocol.Error) {

@@ -58,7 +58,7 @@ func ClassifyRequest(request *wire.Request) admission.Class {
 		return admission.Repair
 	case *wire.Request_Move, *wire.Request_Relocate:
 		return admission.Move
-	case *wire.Request_Snapshot, *wire.Request_Restore:
+	case *wire.Request_Snapshot, *wire.Request_Restore, *wire.Request_PublishSummaries, *wire.Request_Summarize:
 		return admission.Background
 	default:
 		if request.GetRead().GetBackup() != nil {

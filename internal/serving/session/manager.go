@@ -31,6 +31,8 @@ type Handler interface {
 	ReadReplica(key string, start cache.Position, endSeq uint64) (*wire.Page, *wire.Fragment)
 	// HasRevivedHomeShard reports whether the home shard of a document is known to have been revived.
 	HasRevivedHomeShard(key string) bool
+	// SubmitQuery runs a listing or a poll of the change feed.
+	SubmitQuery(request *wire.Request, done func(*wire.Response))
 	// CompleteID returns the ID of a new document, which starts with stem.
 	CompleteID(stem string) string
 	// HandleCreationFailure reports that a document with such an ID could not be created.
@@ -82,6 +84,10 @@ func (m *Manager) SessionCount() int { return m.sessionCount }
 func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
 	if request.GetCreate().GetCompletesId() {
 		m.createWithGeneratedID(documentID, request, done)
+		return
+	}
+	if request.GetListDocuments() != nil || request.GetReadChanges() != nil {
+		m.handler.SubmitQuery(request, done)
 		return
 	}
 	key := location.DocumentKey(documentID)

@@ -6,6 +6,7 @@ import { Connector } from "./connector.ts";
 import type { EditStore, ExportedEdits } from "./edit-store.ts";
 import { Emitter } from "./emitter.ts";
 import { BivaneError, createRetryableError, hasErrorCode } from "./errors.ts";
+import { watchChanges, type ChangeOptions, type ListOptions } from "./listing.ts";
 import { DEFAULT_RETURN_INTERVAL_MS } from "./nearer-site.ts";
 import type * as protocol from "./protocol.ts";
 import { Fencer, retryRequest, sendRequest, type RequestOptions } from "./requests.ts";
@@ -185,6 +186,31 @@ export class Client extends Emitter<ClientEvents> {
     return response.documentId!;
   }
 
+  /** Returns the next documents that `prefix` covers, in ID order. `getToken` is called with `prefix`. */
+  async list(prefix: string, options: ListOptions = {}): Promise<protocol.DocumentList> {
+    const { after = "", limit } = options;
+    validation.validatePrefix("after", after);
+    if (limit !== undefined) validation.validateListLimit(limit);
+    const operation = { listDocuments: { after, limit: limit ?? 0 } };
+    return (await this.runPrefixOperation(prefix, operation, options)).documentList!;
+  }
+
+  /**
+   * Returns documents that `prefix` covers and that have changed since `cursor`, without waiting for any.
+   * Without a cursor it selects every document. `getToken` is called with `prefix`.
+   */
+  async readChanges(prefix: string, options: ChangeOptions = {}): Promise<protocol.ChangePage> {
+    const { cursor = "" } = options;
+    validation.validateCursor(cursor);
+    return (await this.runPrefixOperation(prefix, { readChanges: { cursor } }, options)).changePage!;
+  }
+
+  /** Yields each page of `readChanges` that has changes. Store a page's cursor after its changes have been handled. */
+  watchChanges(prefix: string, options: ChangeOptions = {}): AsyncGenerator<protocol.ChangePage> {
+    const readPage = (next: ChangeOptions) => this.readChanges(prefix, next);
+    return watchChanges(readPage, options, this.context.connector.closeSignal);
+  }
+
   /** Returns the document's owner and replicas, confirmed by the owner. */
   async locate(documentId: string, options: RequestOptions = {}): Promise<protocol.Location> {
     return (await this.runOperation(documentId, { locate: {} }, options)).location!;
@@ -326,6 +352,17 @@ export class Client extends Emitter<ClientEvents> {
   ): Promise<protocol.Response> {
     return this.runRequest(documentId, options, (connection, token, signal) =>
       sendRequest(connection, { ...operation, documentId, token }, signal),
+    );
+  }
+
+  private runPrefixOperation(
+    prefix: string,
+    operation: Partial<protocol.Request>,
+    options: RequestOptions,
+  ): Promise<protocol.Response> {
+    validation.validatePrefix("prefix", prefix);
+    return this.retryAttempts(prefix, options, (connection, token, signal) =>
+      sendRequest(connection, { ...operation, documentId: prefix, token }, signal),
     );
   }
 

@@ -13,8 +13,9 @@ export type {
 } from "./edit-store.ts";
 export { BivaneError, hasErrorCode } from "./errors.ts";
 export { IndexedDbEditStore } from "./indexeddb-store.ts";
+export type { ChangeOptions, ListOptions } from "./listing.ts";
 export type { Ack, PendingEdit } from "./outbox.ts";
-export type { Edit, Location, Opened, Page, Presence, Replica, Snapshot } from "./protocol.ts";
+export type { Change, ChangePage, DocumentList, Edit, ListedDocument, Location, Opened, Page, Presence, Replica, Snapshot } from "./protocol.ts";
 export type { RequestOptions } from "./requests.ts";
 export type { SessionEvents, SessionOptions } from "./session-types.ts";
 export type { Session } from "./session.ts";

@@ -9,6 +9,8 @@ export const MAX_DOCUMENT_BYTES = 128 << 20;
 export const MAX_UPLOAD_BYTES = 192 << 20;
 export const MAX_PRESENCE_BYTES = 16 << 10;
 const MAX_TOKEN_BYTES = 8 << 10;
+const MAX_CURSOR_BYTES = 16 << 10;
+const MAX_LISTED_DOCUMENTS = 1000;
 
 const textEncoder = new TextEncoder();
 
@@ -36,6 +38,27 @@ export function validateIdPrefix(prefix: string): void {
     "invalid_document_id",
     `prefix must be up to ${MAX_ID_BYTES - GENERATED_ID_BYTES} bytes of UTF-8`,
   );
+}
+
+/** Throws "invalid_request" unless the parameter `name` is empty or could start a document ID. */
+export function validatePrefix(name: string, value: string): void {
+  if (value === "" || isValidId(value)) return;
+  throw new BivaneError("invalid_request", `${name} must be up to ${MAX_ID_BYTES} bytes of UTF-8`);
+}
+
+/** Throws "invalid_request" unless a listing can have `limit` documents. */
+export function validateListLimit(limit: number): void {
+  if (Number.isInteger(limit) && limit >= 1 && limit <= MAX_LISTED_DOCUMENTS) return;
+  throw new BivaneError(
+    "invalid_request",
+    `limit is ${limit}, expected an integer from 1 to ${MAX_LISTED_DOCUMENTS}`,
+  );
+}
+
+/** Throws "invalid_cursor" unless `cursor` can be sent. */
+export function validateCursor(cursor: string): void {
+  if (typeof cursor === "string" && cursor.length <= MAX_CURSOR_BYTES) return;
+  throw new BivaneError("invalid_cursor", "the cursor is damaged; start again without one");
 }
 
 /** Throws "invalid_client_id" unless `clientId` can name a client. */

@@ -468,7 +468,57 @@ export interface Request {
     | StoreYjsUpdate
     | undefined;
   /** Needs "write". */
-  compactYjsDocument?: CompactYjsDocument | undefined;
+  compactYjsDocument?:
+    | CompactYjsDocument
+    | undefined;
+  /** For these two, document_id is a prefix, which may be empty. They need "read" on that prefix. */
+  listDocuments?: ListDocuments | undefined;
+  readChanges?: ReadChanges | undefined;
+}
+
+/** ListDocuments asks for the next documents that the prefix covers, in the order of their IDs' UTF-8 bytes. */
+export interface ListDocuments {
+  /** The last ID that the client has. */
+  after: string;
+  /** At most 1,000. 0 means 1,000. */
+  limit: number;
+}
+
+/** DocumentList answers ListDocuments. */
+export interface DocumentList {
+  documents: ListedDocument[];
+  more: boolean;
+}
+
+/** ListedDocument describes a document. Each field but its ID may lag by 30 s. */
+export interface ListedDocument {
+  id: string;
+  seq: number;
+  sizeBytes: number;
+  /** Unix time of the last change, or 0 if release 0.3.0 or an earlier one made it. */
+  updatedAtMs: number;
+}
+
+/** ReadChanges asks for documents that the prefix covers, and that have changed since the cursor. */
+export interface ReadChanges {
+  /** From the last ChangePage for this prefix. Empty selects every document. */
+  cursor: string;
+}
+
+/** ChangePage answers ReadChanges. */
+export interface ChangePage {
+  changes: Change[];
+  cursor: string;
+  /** Further changes may be waiting. */
+  more: boolean;
+}
+
+/** Change says that a document has reached at least seq in the history with history_id, or was deleted. */
+export interface Change {
+  id: string;
+  seq: number;
+  historyId: number;
+  deleted: boolean;
 }
 
 /**
@@ -568,6 +618,8 @@ export interface Response {
     | undefined;
   /** For Create with generates_id. */
   documentId?: string | undefined;
+  documentList: DocumentList | undefined;
+  changePage: ChangePage | undefined;
 }
 
 /** Location says where a document is. */
@@ -2865,6 +2917,8 @@ function createBaseRequest(): Request {
     delete: undefined,
     storeYjsUpdate: undefined,
     compactYjsDocument: undefined,
+    listDocuments: undefined,
+    readChanges: undefined,
   };
 }
 
@@ -2896,6 +2950,12 @@ export const Request: MessageFns<Request> = {
     }
     if (message.compactYjsDocument !== undefined) {
       CompactYjsDocument.encode(message.compactYjsDocument, writer.uint32(74).fork()).join();
+    }
+    if (message.listDocuments !== undefined) {
+      ListDocuments.encode(message.listDocuments, writer.uint32(162).fork()).join();
+    }
+    if (message.readChanges !== undefined) {
+      ReadChanges.encode(message.readChanges, writer.uint32(170).fork()).join();
     }
     return writer;
   },
@@ -2983,6 +3043,408 @@ export const Request: MessageFns<Request> = {
             }
 
             message.compactYjsDocument = CompactYjsDocument.decode(reader, reader.uint32());
+            continue;
+          }
+          case 20: {
+            if (tag !== 162) {
+              break;
+            }
+
+            message.listDocuments = ListDocuments.decode(reader, reader.uint32());
+            continue;
+          }
+          case 21: {
+            if (tag !== 170) {
+              break;
+            }
+
+            message.readChanges = ReadChanges.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseListDocuments(): ListDocuments {
+  return { after: "", limit: 0 };
+}
+
+export const ListDocuments: MessageFns<ListDocuments> = {
+  encode(message: ListDocuments, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.after !== "") {
+      writer.uint32(10).string(message.after);
+    }
+    if (message.limit !== 0) {
+      writer.uint32(16).uint32(message.limit);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ListDocuments {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseListDocuments();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.after = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.limit = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseDocumentList(): DocumentList {
+  return { documents: [], more: false };
+}
+
+export const DocumentList: MessageFns<DocumentList> = {
+  encode(message: DocumentList, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    for (const v of message.documents) {
+      ListedDocument.encode(v!, writer.uint32(10).fork()).join();
+    }
+    if (message.more !== false) {
+      writer.uint32(16).bool(message.more);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): DocumentList {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseDocumentList();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.documents.push(ListedDocument.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.more = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseListedDocument(): ListedDocument {
+  return { id: "", seq: 0, sizeBytes: 0, updatedAtMs: 0 };
+}
+
+export const ListedDocument: MessageFns<ListedDocument> = {
+  encode(message: ListedDocument, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.id !== "") {
+      writer.uint32(10).string(message.id);
+    }
+    if (message.seq !== 0) {
+      writer.uint32(16).uint64(message.seq);
+    }
+    if (message.sizeBytes !== 0) {
+      writer.uint32(24).uint64(message.sizeBytes);
+    }
+    if (message.updatedAtMs !== 0) {
+      writer.uint32(32).int64(message.updatedAtMs);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ListedDocument {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseListedDocument();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.id = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.seq = longToNumber(reader.uint64());
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.sizeBytes = longToNumber(reader.uint64());
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.updatedAtMs = longToNumber(reader.int64());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseReadChanges(): ReadChanges {
+  return { cursor: "" };
+}
+
+export const ReadChanges: MessageFns<ReadChanges> = {
+  encode(message: ReadChanges, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.cursor !== "") {
+      writer.uint32(10).string(message.cursor);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ReadChanges {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseReadChanges();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.cursor = reader.string();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseChangePage(): ChangePage {
+  return { changes: [], cursor: "", more: false };
+}
+
+export const ChangePage: MessageFns<ChangePage> = {
+  encode(message: ChangePage, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    for (const v of message.changes) {
+      Change.encode(v!, writer.uint32(10).fork()).join();
+    }
+    if (message.cursor !== "") {
+      writer.uint32(18).string(message.cursor);
+    }
+    if (message.more !== false) {
+      writer.uint32(24).bool(message.more);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ChangePage {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseChangePage();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.changes.push(Change.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.cursor = reader.string();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.more = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseChange(): Change {
+  return { id: "", seq: 0, historyId: 0, deleted: false };
+}
+
+export const Change: MessageFns<Change> = {
+  encode(message: Change, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.id !== "") {
+      writer.uint32(10).string(message.id);
+    }
+    if (message.seq !== 0) {
+      writer.uint32(16).uint64(message.seq);
+    }
+    if (message.historyId !== 0) {
+      writer.uint32(24).uint64(message.historyId);
+    }
+    if (message.deleted !== false) {
+      writer.uint32(32).bool(message.deleted);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Change {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseChange();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.id = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.seq = longToNumber(reader.uint64());
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.historyId = longToNumber(reader.uint64());
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.deleted = reader.bool();
             continue;
           }
         }
@@ -3442,6 +3904,8 @@ function createBaseResponse(): Response {
     snapshotBytes: 0,
     seq: undefined,
     documentId: undefined,
+    documentList: undefined,
+    changePage: undefined,
   };
 }
 
@@ -3470,6 +3934,12 @@ export const Response: MessageFns<Response> = {
     }
     if (message.documentId !== undefined) {
       writer.uint32(122).string(message.documentId);
+    }
+    if (message.documentList !== undefined) {
+      DocumentList.encode(message.documentList, writer.uint32(162).fork()).join();
+    }
+    if (message.changePage !== undefined) {
+      ChangePage.encode(message.changePage, writer.uint32(170).fork()).join();
     }
     return writer;
   },
@@ -3549,6 +4019,22 @@ export const Response: MessageFns<Response> = {
             }
 
             message.documentId = reader.string();
+            continue;
+          }
+          case 20: {
+            if (tag !== 162) {
+              break;
+            }
+
+            message.documentList = DocumentList.decode(reader, reader.uint32());
+            continue;
+          }
+          case 21: {
+            if (tag !== 170) {
+              break;
+            }
+
+            message.changePage = ChangePage.decode(reader, reader.uint32());
             continue;
           }
         }
