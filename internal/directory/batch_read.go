@@ -29,9 +29,8 @@ func (s *Shard) ReadBatch(items []*wire.KnownConfiguration, reply func(*wire.Res
 		listing := &wire.ShardListing{}
 		unchanged := &wire.KeyedRecord{}
 		for _, item := range items {
-			result, known := unchanged, &wire.Configuration{Generation: item.Generation, Term: item.Term, Index: item.Index}
-			if record := s.FindRecord(item.Key); record != nil && (record.Configuration.GroupId != item.GroupId ||
-				record.Configuration.Deleted || location.IsLaterConfiguration(record.Configuration, known)) {
+			result := unchanged
+			if record := s.FindRecord(item.Key); location.Supersedes(record, item) {
 				result = &wire.KeyedRecord{Record: record}
 			}
 			if s.isRegained(item.Key) {

@@ -34,6 +34,7 @@ type Catalog struct {
 	nodes   *nodeTable
 	cache   *stateCache
 	index   placementIndex
+	marks   recoveryMarks
 	// dormantGroupIDs has the groups of the dormant replicas by key.
 	dormantGroupIDs map[string][]uint64
 	// inactive has the Quarantined and the Unregistered replicas by key.
@@ -55,11 +56,11 @@ func Open(env *host.Environment, links *link.Manager) *Catalog {
 	c.loadDormant()
 	c.scanTable(Active, "", func(key string, value []byte) bool {
 		added := c.setEntry(key, value)
-		state := c.decodeEntry(added)
-		c.indexEntry(added, state)
-		c.countReplica(state, 1)
+		c.indexEntry(added, c.decodeEntry(added))
+		c.counts.Active++
 		return true
 	})
+	c.loadMarks()
 	return c
 }
 
@@ -129,7 +130,9 @@ func (c *Catalog) FindRecord(key string) *wire.Record {
 }
 
 func (c *Catalog) decodeEntry(e *entry) *wire.ReplicaState {
-	return c.nodes.decodeCompact(e.data[e.keyLength:])
+	state := c.nodes.decodeCompact(e.data[e.keyLength:])
+	c.applyMark(e, state)
+	return state
 }
 
 // setEntry takes the stored form of the state of key. The caller indexes the entry.
@@ -139,7 +142,14 @@ func (c *Catalog) setEntry(key string, stored []byte) *entry {
 }
 
 func (c *Catalog) indexEntry(e *entry, state *wire.ReplicaState) {
-	e.flags = e.flags&flagPinned | computeFlags(state)
+	if e.hasFlag(flagRecovering) {
+		c.counts.Recovering--
+	}
+	e.hash, e.flags = computeHash(e.getKey(), state), e.flags&flagPinned|computeFlags(state)
+	if c.IsRecovering(state) {
+		e.flags |= flagRecovering
+		c.counts.Recovering++
+	}
 	c.index.setPlacement(e, state.Record.Configuration)
 }
 
@@ -172,10 +182,7 @@ func (c *Catalog) WriteState(key string, state *wire.ReplicaState) {
 
 // MarkRecovered is WriteState for a replica that takes part in its group from now on.
 func (c *Catalog) MarkRecovered(key string, state *wire.ReplicaState) {
-	if c.IsRecovering(state) {
-		state.RecoveredBootId = c.env.BootID
-		c.counts.Recovering--
-	}
+	state.RecoveredBootId = c.env.BootID
 	c.WriteState(key, state)
 }
 
@@ -185,23 +192,19 @@ func (c *Catalog) ShareNodes(configuration *wire.Configuration) { c.nodes.shareN
 // CreateState adds an active replica for a key that has none.
 func (c *Catalog) CreateState(key string, state *wire.ReplicaState) {
 	c.WriteState(key, state)
-	c.countReplica(state, 1)
+	c.counts.Active++
 	// The next lookup decodes a state that shares its nodes.
 	delete(c.cache.states, key)
 }
 
-// DeleteState deletes the active replica of key, which has state and is not pinned. Its data stays.
-func (c *Catalog) DeleteState(key string, state *wire.ReplicaState) {
+// DeleteState deletes the active replica of key, which is not pinned. Its data stays.
+func (c *Catalog) DeleteState(key string) {
+	deleted := c.entries.findEntry(key)
+	if c.counts.Active--; deleted.hasFlag(flagRecovering) {
+		c.counts.Recovering--
+	}
+	c.index.setPlacement(deleted, nil)
+	c.entries.deleteEntry(key)
 	delete(c.cache.states, key)
 	c.env.Disk.Delete(Active.Table().Key(key))
-	c.countReplica(state, -1)
-	c.index.setPlacement(c.entries.findEntry(key), nil)
-	c.entries.deleteEntry(key)
-}
-
-func (c *Catalog) countReplica(state *wire.ReplicaState, delta int) {
-	c.counts.Active += delta
-	if c.IsRecovering(state) {
-		c.counts.Recovering += delta
-	}
 }

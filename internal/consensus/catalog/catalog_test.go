@@ -84,7 +84,7 @@ func TestIndexesAndCountsEqualAScanAfterRandomChanges(t *testing.T) {
 			state = newState(nodeNumbers...)
 			f.CreateState(key, state)
 		case operation < 5:
-			f.DeleteState(key, state)
+			f.DeleteState(key)
 			state = nil
 		case operation < 10:
 			next := newConfiguration(nodeNumbers...)
@@ -117,7 +117,7 @@ func TestIndexesAndCountsEqualAScanAfterRandomChanges(t *testing.T) {
 		require.Len(t, shared, f.CountShared(f.links.GetPeer(newNode(number))))
 	}
 	for key := range expected {
-		f.DeleteState(key, f.FindState(key))
+		f.DeleteState(key)
 	}
 	require.Zero(t, f.GetResidentBytes())
 	require.Empty(t, f.index.placements)
@@ -143,7 +143,7 @@ func TestEachLifecycleSurvivesARestart(t *testing.T) {
 	f.AddInactive(Quarantined, "damaged", newState(0, 1, 2))
 	f.CreateState("unregistered", newState(0, 1, 2))
 	f.AddUnregistered("unregistered")
-	f.DeleteState("unregistered", f.FindState("unregistered"))
+	f.DeleteState("unregistered")
 	f.WriteForwardingPointer("moved", newState(1, 2, 3).Record)
 
 	f = f.reopen()
@@ -156,7 +156,7 @@ func TestEachLifecycleSurvivesARestart(t *testing.T) {
 	require.True(t, f.IsRecovering(f.ListInactive(Unregistered, "unregistered")[0]))
 
 	f.DeleteDormant("dormant", 7)
-	f.DeleteState("active", f.FindState("active"))
+	f.DeleteState("active")
 	f.DeleteInactive(Quarantined, "damaged", f.ListInactive(Quarantined, "damaged")[0])
 	f.DeleteInactive(Unregistered, "unregistered", f.ListInactive(Unregistered, "unregistered")[0])
 	f.DeleteForwardingPointer("moved")
@@ -287,4 +287,77 @@ func BenchmarkCatalog(b *testing.B) {
 			f.selectKeys(selectNode(9))
 		}
 	})
+}
+
+func (f fixture) getFingerprint() (fingerprint Fingerprint) {
+	f.ScanSummaries(&Cursor{}, func(summary Summary) { fingerprint = summary.Fingerprint })
+	return fingerprint
+}
+
+func TestFingerprintCoversWhatASurveyLearns(t *testing.T) {
+	original := computeHash("key", newState(0, 1, 2))
+	require.NotZero(t, original)
+	for index, change := range []func(*wire.ReplicaState, *wire.Configuration){
+		func(s *wire.ReplicaState, _ *wire.Configuration) { s.Term++ },
+		func(s *wire.ReplicaState, _ *wire.Configuration) { s.CheckpointTerm++ },
+		func(s *wire.ReplicaState, _ *wire.Configuration) { s.CheckpointIndex++ },
+		func(s *wire.ReplicaState, _ *wire.Configuration) { s.HasTail = true },
+		func(s *wire.ReplicaState, _ *wire.Configuration) { s.MinimumIndex++ },
+		func(s *wire.ReplicaState, _ *wire.Configuration) { s.ReplicaId = 9 },
+		func(_ *wire.ReplicaState, c *wire.Configuration) { c.GroupId++ },
+		func(_ *wire.ReplicaState, c *wire.Configuration) { c.Generation++ },
+		func(_ *wire.ReplicaState, c *wire.Configuration) { c.Term++ },
+		func(_ *wire.ReplicaState, c *wire.Configuration) { c.Index++ },
+		func(_ *wire.ReplicaState, c *wire.Configuration) { c.Lineage = []uint64{7} },
+		func(_ *wire.ReplicaState, c *wire.Configuration) { c.TargetOwnerId = 1 },
+		func(_ *wire.ReplicaState, c *wire.Configuration) { c.Deleted = true },
+		func(_ *wire.ReplicaState, c *wire.Configuration) { c.Members[2].Role = wire.Role_ROLE_RETIRED },
+		func(_ *wire.ReplicaState, c *wire.Configuration) { c.Members = c.Members[:1] },
+	} {
+		state := newState(0, 1, 2)
+		change(state, state.Record.Configuration)
+		require.NotEqual(t, original, computeHash("key", state), "change %d", index)
+	}
+}
+
+func TestLoadedReplicaHasNoFingerprint(t *testing.T) {
+	f := newFixture()
+	f.CreateState("key", newState(0, 1, 2))
+	fingerprint := f.getFingerprint()
+	require.Equal(t, wire.FingerprintMatch_FINGERPRINT_MATCH_INTACT, f.MatchFingerprint(fingerprint))
+	f.env.BootID++
+	f = f.reopen()
+	require.Equal(t, wire.FingerprintMatch_FINGERPRINT_MATCH_RECOVERING, f.MatchFingerprint(fingerprint))
+	f.PinState("key", f.FindState("key"))
+	require.Zero(t, f.getFingerprint().Hash)
+	require.Equal(t, wire.FingerprintMatch_FINGERPRINT_MATCH_DIFFERENT, f.MatchFingerprint(fingerprint))
+	require.False(t, f.MarkRecoveredByFingerprint(fingerprint))
+}
+
+func TestRecoveryMarkLastsForOneFurtherBootUnlessItsReplicaWasSetAside(t *testing.T) {
+	for _, isSetAside := range []bool{false, true} {
+		f := newFixture()
+		restart := func() {
+			f.Flush()
+			f.env.BootID++
+			f = f.reopen()
+		}
+		f.CreateState("key", newState(0, 1, 2))
+		restart()
+		state := f.FindState("key")
+		require.True(t, f.MarkRecoveredByFingerprint(f.getFingerprint()))
+		require.False(t, f.IsRecovering(state))
+		require.Equal(t, Counts{Active: 1}, f.GetCounts())
+		expectedBootIDs := []uint64{2, 1}
+		if f.Flush(); isSetAside {
+			unregistered := f.AddUnregistered("key")
+			f.DeleteState("key")
+			f.CreateState("key", unregistered)
+			expectedBootIDs = []uint64{0, 0}
+		}
+		for _, expected := range expectedBootIDs {
+			restart()
+			require.Equal(t, expected, f.FindState("key").RecoveredBootId)
+		}
+	}
 }

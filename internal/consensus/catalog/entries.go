@@ -11,7 +11,8 @@ import (
 
 // entry is the resident copy of an active replica's stored state.
 type entry struct {
-	position uint64
+	// position and hash are the fingerprint.
+	position, hash uint64
 	// data is the key, followed by the compact form of the state.
 	data      string
 	placement *Placement
@@ -27,6 +28,11 @@ const (
 	flagPinned entryFlags = 1 << iota
 	flagPending
 	flagDisplaced
+	flagMayHaveMissedRemoval
+	flagRecovering
+	// flagMarked and flagMarkedEarlier say that the replica has a recovery mark of this boot, or of the previous one.
+	flagMarked
+	flagMarkedEarlier
 )
 
 const entryBytes = int(unsafe.Sizeof(entry{}))

@@ -51,6 +51,10 @@ func (c *Catalog) AddUnregistered(key string) *wire.ReplicaState {
 	stored := c.decodeEntry(c.entries.findEntry(key))
 	stored.RecoveredBootId, stored.ClosedTerm = 0, nil
 	c.AddInactive(Unregistered, key, stored)
+	// The replica may become active again with the same fingerprint.
+	if c.marks.writeCount > 0 || c.marks.unwritten != nil {
+		c.deleteMarks()
+	}
 	return stored
 }
 

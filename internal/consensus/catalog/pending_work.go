@@ -28,12 +28,22 @@ func MayBeDisplaced(state *wire.ReplicaState) bool {
 	return state.Record.OwnerId == state.ReplicaId && len(state.Record.Configuration.HomeSites) > 0
 }
 
+// MayHaveMissedRemoval reports whether the replica with state may have left its group without a failure of any link.
+// A non-voter is about to leave. One that has learned of no commit may have been replaced while it was
+// dormant, when no comparison covered it.
+func MayHaveMissedRemoval(state *wire.ReplicaState) bool {
+	return !location.HasVoter(state.Record.Configuration, state.ReplicaId) || state.Commit == 1
+}
+
 func computeFlags(state *wire.ReplicaState) (flags entryFlags) {
 	if HasPendingWork(state) {
 		flags |= flagPending
 	}
 	if MayBeDisplaced(state) {
 		flags |= flagDisplaced
+	}
+	if MayHaveMissedRemoval(state) {
+		flags |= flagMayHaveMissedRemoval
 	}
 	return flags
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
@@ -10,12 +11,31 @@ import (
 func (r *Recovery) HandleQueries(from *link.Peer, request *wire.Message) {
 	bootID := from.BootID()
 	answer := func() { r.answerQueries(from, bootID, request, &wire.ReportBatch{}, false) }
-	if batch := request.GetQueryBatch(); batch.Urgent {
+	switch batch := request.GetQueryBatch(); {
+	case len(batch.Hashes) > 0:
+		r.answerFingerprints(from, request)
+	case batch.Urgent:
 		answer()
 		r.joinDemand(batch.Queries)
-	} else {
+	default:
 		r.env.Admission.Post(admission.Repair, answer)
 	}
+}
+
+// answerFingerprints is not paced, because each replica that it does not settle costs a survey, which is 50 times as much.
+func (r *Recovery) answerFingerprints(from *link.Peer, request *wire.Message) {
+	batch := request.GetQueryBatch()
+	answer := &wire.ReportBatch{Matches: make([]wire.FingerprintMatch, min(len(batch.Positions), len(batch.Hashes)))}
+	for index := range answer.Matches {
+		answer.Matches[index] = r.engine.Catalog().MatchFingerprint(catalog.Fingerprint{Position: batch.Positions[index], Hash: batch.Hashes[index]})
+	}
+	r.replyAfterSync(from, request, answer)
+}
+
+func (r *Recovery) replyAfterSync(from *link.Peer, request *wire.Message, batch *wire.ReportBatch) {
+	r.env.Disk.AfterSync(func() {
+		from.Reply(request, &wire.Message{Body: &wire.Message_ReportBatch{ReportBatch: batch}})
+	})
 }
 
 // answerQueries completes batch. An answer that starts an election waits for its step of the pacer,
@@ -34,9 +54,7 @@ func (r *Recovery) answerQueries(from *link.Peer, bootID uint64, request *wire.M
 		}
 		batch.Reports = append(batch.Reports, r.answerQuery(from, query, request.GetQueryBatch().StopToken))
 	}
-	r.env.Disk.AfterSync(func() {
-		from.Reply(request, &wire.Message{Body: &wire.Message_ReportBatch{ReportBatch: batch}})
-	})
+	r.replyAfterSync(from, request, batch)
 }
 
 func (r *Recovery) answerQuery(from *link.Peer, query *wire.Query, stopToken uint64) *wire.Report {

@@ -67,8 +67,10 @@ func (l *lastStop) takeFromDisk(store *host.Disk, done func()) {
 	store.AfterSync(finish)
 }
 
-func (l *lastStop) isHolder(member *wire.Member) bool {
-	_, found := slices.BinarySearch(l.record.Holders, member.Node.Name)
+func (l *lastStop) isHolder(member *wire.Member) bool { return l.holdsToken(member.Node) }
+
+func (l *lastStop) holdsToken(node *wire.Node) bool {
+	_, found := slices.BinarySearch(l.record.Holders, node.Name)
 	return found
 }
 

@@ -55,6 +55,7 @@ type Recovery struct {
 	handler      Handler
 	batcher      batcher
 	homeReader   *homeReader
+	homeChecks   *homeChecks
 	shardIndexes shardIndexes
 	fences       fences
 	lastStop     lastStop
@@ -64,6 +65,8 @@ type Recovery struct {
 	findings     findings
 	sweep        *catalog.Sweep
 	passTimer    *host.Timer
+	// running is the pass of the sweep, or nil between passes.
+	running *pass
 
 	// surveys holds the running surveys that may complete a recovery.
 	surveys map[string]*survey
@@ -94,7 +97,7 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 		surveys: map[string]*survey{}, demanded: map[string]bool{}, confirming: map[string]bool{}, senders: map[string]*wire.Member{},
 		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(),
 	}
-	r.blockReasons, r.cutLinks = newBlockReasons(), newCutLinks(env.Clock, links, engine)
+	r.blockReasons, r.cutLinks, r.homeChecks = newBlockReasons(), newCutLinks(env.Clock, links, engine), newHomeChecks(r)
 	r.passTimer = env.Clock.NewTimer(func() {
 		if r.hasUnsurveyedReplica() {
 			r.sweep.RequestPass(0)
@@ -109,20 +112,23 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 // RequestPass makes sure that every recovering replica is surveyed soon, in the background.
 func (r *Recovery) RequestPass() { r.passTimer.RunWithin(minRetryDelay) }
 
-// hasUnsurveyedReplica reports whether a pass, which reads the metadata of every replica, would find a
-// recovery to start. A running survey requests its own retry.
+// hasUnsurveyedReplica reports whether a pass would find a recovery to start. A running survey or read of a
+// home shard requests its own retry.
 func (r *Recovery) hasUnsurveyedReplica() bool {
-	unsurveyedCount := r.engine.Statistics().RecoveringReplicas
+	unsurveyedCount := r.engine.Statistics().RecoveringReplicas - len(r.homeChecks.isAwaited)
 	for _, running := range r.surveys {
-		if r.engine.Catalog().IsRecovering(running.state) {
+		if r.engine.Catalog().IsRecovering(running.state) && !r.homeChecks.isAwaited[location.Position(running.key)] {
 			unsurveyedCount--
 		}
 	}
 	return unsurveyedCount > 0
 }
 
-// Flush sends the queries of this turn, and reports whether there were any.
-func (r *Recovery) Flush() bool { return r.batcher.sendBatches(r.lastStop.record.GetToken()) }
+// Flush stores the recovery marks and sends the queries of this turn, and reports whether there were any queries.
+func (r *Recovery) Flush() bool {
+	r.engine.Catalog().Flush()
+	return r.batcher.sendBatches(r.lastStop.record.GetToken())
+}
 
 // HandleSender makes a replica that is not intact fetch the committed configuration of a sender that it
 // does not know (rule 2). The members that it does know may all have left the group and forgotten it.
@@ -179,14 +185,21 @@ func (r *Recovery) StartPass() {
 	if r.engine.Statistics().RecoveringReplicas > 0 {
 		r.surveyHomeShards()
 	}
+	r.running = r.startPass()
+	r.sweep.SetSource(r.running)
 }
 
-// surveyHomeShards starts with the groups that the sweep would reach last, because documents wait for them.
+// surveyHomeShards does not leave them to the sweep, because documents wait for them.
 func (r *Recovery) surveyHomeShards() {
 	for _, key := range r.engine.Catalog().ListShardKeys() {
-		if state := r.engine.Catalog().FindState(key); state != nil && r.engine.Catalog().IsRecovering(state) {
-			r.startSurvey(key, nil, r.retryUnlessSettled)
-		}
+		r.surveyIfRecovering(key)
+	}
+}
+
+// surveyIfRecovering starts a survey that has no slot of the sweep.
+func (r *Recovery) surveyIfRecovering(key string) {
+	if state := r.engine.Catalog().FindState(key); state != nil && r.engine.Catalog().IsRecovering(state) {
+		r.startSurvey(key, nil, r.retryUnlessSettled)
 	}
 }
 
@@ -200,7 +213,7 @@ func (r *Recovery) retryUnlessSettled(isSettled bool) {
 // VisitReplica implements catalog.SweepHandler.
 func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	var peers []*link.Peer
-	isRecovering, mayBeRemoved := r.engine.Catalog().IsRecovering(state), mayHaveMissedRemoval(state)
+	isRecovering, mayBeRemoved := r.engine.Catalog().IsRecovering(state), catalog.MayHaveMissedRemoval(state)
 	for _, member := range state.Record.Configuration.Members {
 		// Repair finds the members on a removed node by itself, and wakes their groups only as fast as it replaces them.
 		peer := r.links.GetPeer(member.Node)
@@ -225,7 +238,7 @@ func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func(
 // EndPass implements catalog.SweepHandler.
 func (r *Recovery) EndPass() {
 	r.findings.expireEntries()
-	r.current = comparisons{}
+	r.current, r.running = comparisons{}, nil
 	isRecovered := r.engine.Statistics().RecoveringReplicas == 0
 	if isRecovered {
 		r.sweep.DelayNextPass()
@@ -242,14 +255,7 @@ func (r *Recovery) EndPass() {
 
 // HandleUnload checks later whether a closed replica has missed its removal.
 func (r *Recovery) HandleUnload(_ string, state *wire.ReplicaState) {
-	if mayHaveMissedRemoval(state) {
+	if catalog.MayHaveMissedRemoval(state) {
 		r.sweep.RequestPass(removalCheckDelay)
 	}
-}
-
-// mayHaveMissedRemoval reports whether the replica may have left its group without a failure of any link.
-// A non-voter is about to leave. One that has learned of no commit may have been replaced while it was
-// dormant, when no comparison covered it.
-func mayHaveMissedRemoval(state *wire.ReplicaState) bool {
-	return !location.HasVoter(state.Record.Configuration, state.ReplicaId) || state.Commit == 1
 }

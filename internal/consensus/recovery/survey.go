@@ -57,7 +57,7 @@ func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func
 		r.applyLateRemoval(key, state.Record)
 		state = nil
 	}
-	if state == nil || r.surveys[key] != nil || !r.lastStop.isErased || r.handler.DescribeUpgradeDelay(key) != "" {
+	if state == nil || r.surveys[key] != nil || !r.mayStartSurvey(key) {
 		done(state == nil)
 		return
 	}
@@ -70,6 +70,11 @@ func (r *Recovery) startSurvey(key string, comparedPeers []*link.Peer, done func
 		s.last, _ = r.engine.InspectLog(key, state)
 	}
 	s.advanceSurvey()
+}
+
+// mayStartSurvey is rules 6 and 11.
+func (r *Recovery) mayStartSurvey(key string) bool {
+	return r.lastStop.isErased && r.handler.DescribeUpgradeDelay(key) == ""
 }
 
 func (s *survey) isFull() bool { return s.comparedPeers == nil }
@@ -233,16 +238,22 @@ func (s *survey) learnRecord(record *wire.Record, isFinal bool) {
 // collectAnswered returns the answers that have a report, and schedules a comparison with each other peer.
 func (s *survey) collectAnswered(answers round) (answered round) {
 	for _, answer := range answers {
-		switch {
-		case !answer.isMissing():
+		if answer.isMissing() {
+			s.noteMissedQuery(answer.peer)
+		} else {
 			answered = append(answered, answer)
-		case answer.peer.IsSuspected():
-			s.getAbsence(answer.peer).hasMissedQuery = true
-		default:
-			s.VerifyAgain(answer.peer)
 		}
 	}
 	return answered
+}
+
+// noteMissedQuery schedules a comparison with peer, for its return if it is suspected.
+func (r *Recovery) noteMissedQuery(peer *link.Peer) {
+	if peer.IsSuspected() {
+		r.getAbsence(peer).hasMissedQuery = true
+	} else {
+		r.VerifyAgain(peer)
+	}
 }
 
 func (s *survey) restartAsFullSurvey() {

@@ -225,7 +225,7 @@ func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) {
 		if replica.state.Term == state.Term && replica.state.Vote != 0 {
 			state.Vote = replica.state.Vote
 		}
-		engine.deleteReplica(key, replica.state)
+		engine.deleteReplica(key)
 		engine.releaseStorage(key, replica.getLogStore().id)
 	}
 	engine.env.Disk.Delete(disk.TableIncomplete.NumericKey(uint64(i.id)))

@@ -114,9 +114,9 @@ func (r *Replica) unloadFromMemory() {
 }
 
 // deleteReplica unloads the active replica of key and deletes it from the catalog. Its data stays.
-func (e *Engine) deleteReplica(key string, state *wire.ReplicaState) {
+func (e *Engine) deleteReplica(key string) {
 	if replica := e.replicas[key]; replica != nil {
 		replica.unloadFromMemory()
 	}
-	e.catalog.DeleteState(key, state)
+	e.catalog.DeleteState(key)
 }

@@ -50,7 +50,7 @@ func (q *quarantine) addReplica(key string, id storageID) {
 		return
 	}
 	q.storeReplica(key, state)
-	e.deleteReplica(key, state)
+	e.deleteReplica(key)
 }
 
 func (q *quarantine) storeReplica(key string, state *wire.ReplicaState) {

@@ -97,7 +97,7 @@ func (e *Engine) applyEvidence(key string, record *wire.Record, source location.
 		e.eraseAtFormerHolders(key, record, storageID(state.StorageId))
 	}
 	replica := e.replicas[key]
-	e.deleteReplica(key, state)
+	e.deleteReplica(key)
 	e.catalog.WriteForwardingPointer(key, record)
 	e.retainOrRelease(key, state, replica, configuration)
 	e.handler.HandleRecord(key, record)

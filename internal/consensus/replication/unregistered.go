@@ -54,7 +54,7 @@ func (u *unregisteredReplicas) setAside(key string, state *wire.ReplicaState) {
 		"key", key, "history_id", location.GetHistoryID(state.Record.Configuration))
 	stored := e.catalog.AddUnregistered(key)
 	u.checkTimer.RunWithin(registrationCheckInterval)
-	e.deleteReplica(key, state)
+	e.deleteReplica(key)
 	e.tails.forgetTail(stored)
 }
 

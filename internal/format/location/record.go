@@ -166,6 +166,13 @@ func IsLaterConfiguration(configuration, other *wire.Configuration) bool {
 	return configuration.Term > other.Term || configuration.Term == other.Term && configuration.Index > other.Index
 }
 
+// Supersedes reports whether registered, which may be nil, is of another group than known, a deletion or a later configuration.
+func Supersedes(registered *wire.Record, known *wire.KnownConfiguration) bool {
+	configuration := registered.GetConfiguration()
+	return registered != nil && (configuration.GroupId != known.GroupId || configuration.Deleted ||
+		IsLaterConfiguration(configuration, &wire.Configuration{Generation: known.Generation, Term: known.Term, Index: known.Index}))
+}
+
 // NewKnownConfiguration returns the item of a wire.ShardBatchRead for a reader that has known.
 func NewKnownConfiguration(key string, known *wire.Configuration) *wire.KnownConfiguration {
 	return &wire.KnownConfiguration{Key: key, GroupId: known.GroupId, Generation: known.Generation, Term: known.Term, Index: known.Index}

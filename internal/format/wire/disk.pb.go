@@ -348,6 +348,67 @@ func (x *ClosedTerm) GetStoredMask() uint64 {
 	return 0
 }
 
+// RecoveryMarks lists the fingerprints with which replicas have recovered in one boot, without a write of their states.
+type RecoveryMarks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootId        uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Positions     []uint64               `protobuf:"fixed64,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Hashes        []uint64               `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryMarks) Reset() {
+	*x = RecoveryMarks{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryMarks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryMarks) ProtoMessage() {}
+
+func (x *RecoveryMarks) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryMarks.ProtoReflect.Descriptor instead.
+func (*RecoveryMarks) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecoveryMarks) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *RecoveryMarks) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *RecoveryMarks) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 // CleanStop is the last write of a boot that stopped cleanly. The next boot erases it.
 type CleanStop struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -361,7 +422,7 @@ type CleanStop struct {
 
 func (x *CleanStop) Reset() {
 	*x = CleanStop{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +434,7 @@ func (x *CleanStop) String() string {
 func (*CleanStop) ProtoMessage() {}
 
 func (x *CleanStop) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[2]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +447,7 @@ func (x *CleanStop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CleanStop.ProtoReflect.Descriptor instead.
 func (*CleanStop) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{2}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CleanStop) GetBootId() uint64 {
@@ -458,7 +519,7 @@ type DocumentCommand struct {
 
 func (x *DocumentCommand) Reset() {
 	*x = DocumentCommand{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +531,7 @@ func (x *DocumentCommand) String() string {
 func (*DocumentCommand) ProtoMessage() {}
 
 func (x *DocumentCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[3]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +544,7 @@ func (x *DocumentCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentCommand.ProtoReflect.Descriptor instead.
 func (*DocumentCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{3}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DocumentCommand) GetPreviousSeq() uint64 {
@@ -650,7 +711,7 @@ type DutyMark struct {
 
 func (x *DutyMark) Reset() {
 	*x = DutyMark{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +723,7 @@ func (x *DutyMark) String() string {
 func (*DutyMark) ProtoMessage() {}
 
 func (x *DutyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[4]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +736,7 @@ func (x *DutyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DutyMark.ProtoReflect.Descriptor instead.
 func (*DutyMark) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{4}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DutyMark) GetDuty() Duty {
@@ -738,7 +799,7 @@ type ArchiveProgress struct {
 
 func (x *ArchiveProgress) Reset() {
 	*x = ArchiveProgress{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +811,7 @@ func (x *ArchiveProgress) String() string {
 func (*ArchiveProgress) ProtoMessage() {}
 
 func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[5]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +824,7 @@ func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveProgress.ProtoReflect.Descriptor instead.
 func (*ArchiveProgress) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{5}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ArchiveProgress) GetSeq() uint64 {
@@ -817,7 +878,7 @@ type YjsCheckpoint struct {
 
 func (x *YjsCheckpoint) Reset() {
 	*x = YjsCheckpoint{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +890,7 @@ func (x *YjsCheckpoint) String() string {
 func (*YjsCheckpoint) ProtoMessage() {}
 
 func (x *YjsCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[6]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +903,7 @@ func (x *YjsCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YjsCheckpoint.ProtoReflect.Descriptor instead.
 func (*YjsCheckpoint) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{6}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *YjsCheckpoint) GetSeq() uint64 {
@@ -886,7 +947,7 @@ type ParkingChange struct {
 
 func (x *ParkingChange) Reset() {
 	*x = ParkingChange{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +959,7 @@ func (x *ParkingChange) String() string {
 func (*ParkingChange) ProtoMessage() {}
 
 func (x *ParkingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[7]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +972,7 @@ func (x *ParkingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkingChange.ProtoReflect.Descriptor instead.
 func (*ParkingChange) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{7}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ParkingChange) GetAdded() []*ParkedUpdate {
@@ -952,7 +1013,7 @@ type ClientRetention struct {
 
 func (x *ClientRetention) Reset() {
 	*x = ClientRetention{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1025,7 @@ func (x *ClientRetention) String() string {
 func (*ClientRetention) ProtoMessage() {}
 
 func (x *ClientRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[8]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1038,7 @@ func (x *ClientRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientRetention.ProtoReflect.Descriptor instead.
 func (*ClientRetention) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{8}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClientRetention) GetTrimmed() *Watermark {
@@ -1013,7 +1074,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1086,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[9]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1099,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{9}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Watermark) GetSeq() uint64 {
@@ -1074,7 +1135,7 @@ type ClientCounts struct {
 
 func (x *ClientCounts) Reset() {
 	*x = ClientCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1147,7 @@ func (x *ClientCounts) String() string {
 func (*ClientCounts) ProtoMessage() {}
 
 func (x *ClientCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[10]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1160,7 @@ func (x *ClientCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientCounts.ProtoReflect.Descriptor instead.
 func (*ClientCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{10}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClientCounts) GetUntrimmedCount() uint32 {
@@ -1149,7 +1210,7 @@ type LargeEdit struct {
 
 func (x *LargeEdit) Reset() {
 	*x = LargeEdit{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1222,7 @@ func (x *LargeEdit) String() string {
 func (*LargeEdit) ProtoMessage() {}
 
 func (x *LargeEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[11]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1235,7 @@ func (x *LargeEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LargeEdit.ProtoReflect.Descriptor instead.
 func (*LargeEdit) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{11}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LargeEdit) GetSeq() uint64 {
@@ -1243,7 +1304,7 @@ type DocumentState struct {
 
 func (x *DocumentState) Reset() {
 	*x = DocumentState{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1316,7 @@ func (x *DocumentState) String() string {
 func (*DocumentState) ProtoMessage() {}
 
 func (x *DocumentState) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[12]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1329,7 @@ func (x *DocumentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentState.ProtoReflect.Descriptor instead.
 func (*DocumentState) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{12}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DocumentState) GetSeq() uint64 {
@@ -1445,7 +1506,7 @@ type FenceCounts struct {
 
 func (x *FenceCounts) Reset() {
 	*x = FenceCounts{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1518,7 @@ func (x *FenceCounts) String() string {
 func (*FenceCounts) ProtoMessage() {}
 
 func (x *FenceCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[13]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1531,7 @@ func (x *FenceCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceCounts.ProtoReflect.Descriptor instead.
 func (*FenceCounts) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{13}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FenceCounts) GetAppends() uint64 {
@@ -1527,7 +1588,7 @@ type RefusedEdit struct {
 
 func (x *RefusedEdit) Reset() {
 	*x = RefusedEdit{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1600,7 @@ func (x *RefusedEdit) String() string {
 func (*RefusedEdit) ProtoMessage() {}
 
 func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[14]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1613,7 @@ func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedEdit.ProtoReflect.Descriptor instead.
 func (*RefusedEdit) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{14}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RefusedEdit) GetEditHash() uint64 {
@@ -1580,7 +1641,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1653,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1666,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{15}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -1645,7 +1706,7 @@ type ClientWindow struct {
 
 func (x *ClientWindow) Reset() {
 	*x = ClientWindow{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1718,7 @@ func (x *ClientWindow) String() string {
 func (*ClientWindow) ProtoMessage() {}
 
 func (x *ClientWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1731,7 @@ func (x *ClientWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWindow.ProtoReflect.Descriptor instead.
 func (*ClientWindow) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{16}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClientWindow) GetLastClientSeq() uint64 {
@@ -1739,7 +1800,7 @@ type InitialShards struct {
 
 func (x *InitialShards) Reset() {
 	*x = InitialShards{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1812,7 @@ func (x *InitialShards) String() string {
 func (*InitialShards) ProtoMessage() {}
 
 func (x *InitialShards) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1825,7 @@ func (x *InitialShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialShards.ProtoReflect.Descriptor instead.
 func (*InitialShards) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{17}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InitialShards) GetShards() []*KeyedRecord {
@@ -1790,7 +1851,7 @@ type RetainedCopy struct {
 
 func (x *RetainedCopy) Reset() {
 	*x = RetainedCopy{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[18]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1863,7 @@ func (x *RetainedCopy) String() string {
 func (*RetainedCopy) ProtoMessage() {}
 
 func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[18]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1876,7 @@ func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedCopy.ProtoReflect.Descriptor instead.
 func (*RetainedCopy) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{18}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetainedCopy) GetStorageId() uint64 {
@@ -1881,7 +1942,7 @@ type PendingUpdates struct {
 
 func (x *PendingUpdates) Reset() {
 	*x = PendingUpdates{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[19]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1954,7 @@ func (x *PendingUpdates) String() string {
 func (*PendingUpdates) ProtoMessage() {}
 
 func (x *PendingUpdates) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[19]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1967,7 @@ func (x *PendingUpdates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpdates.ProtoReflect.Descriptor instead.
 func (*PendingUpdates) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{19}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PendingUpdates) GetDocumentId() string {
@@ -2016,7 +2077,11 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vstored_mask\x18\x03 \x01(\x04R\n" +
-	"storedMask\"T\n" +
+	"storedMask\"^\n" +
+	"\rRecoveryMarks\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x06R\tpositions\x12\x16\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"T\n" +
 	"\tCleanStop\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
@@ -2189,66 +2254,67 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_disk_v1_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
 	(Duty)(0),               // 0: bivane.disk.v1.Duty
 	(*ReplicaState)(nil),    // 1: bivane.disk.v1.ReplicaState
 	(*ClosedTerm)(nil),      // 2: bivane.disk.v1.ClosedTerm
-	(*CleanStop)(nil),       // 3: bivane.disk.v1.CleanStop
-	(*DocumentCommand)(nil), // 4: bivane.disk.v1.DocumentCommand
-	(*DutyMark)(nil),        // 5: bivane.disk.v1.DutyMark
-	(*ArchiveProgress)(nil), // 6: bivane.disk.v1.ArchiveProgress
-	(*YjsCheckpoint)(nil),   // 7: bivane.disk.v1.YjsCheckpoint
-	(*ParkingChange)(nil),   // 8: bivane.disk.v1.ParkingChange
-	(*ClientRetention)(nil), // 9: bivane.disk.v1.ClientRetention
-	(*Watermark)(nil),       // 10: bivane.disk.v1.Watermark
-	(*ClientCounts)(nil),    // 11: bivane.disk.v1.ClientCounts
-	(*LargeEdit)(nil),       // 12: bivane.disk.v1.LargeEdit
-	(*DocumentState)(nil),   // 13: bivane.disk.v1.DocumentState
-	(*FenceCounts)(nil),     // 14: bivane.disk.v1.FenceCounts
-	(*RefusedEdit)(nil),     // 15: bivane.disk.v1.RefusedEdit
-	(*EpochStart)(nil),      // 16: bivane.disk.v1.EpochStart
-	(*ClientWindow)(nil),    // 17: bivane.disk.v1.ClientWindow
-	(*InitialShards)(nil),   // 18: bivane.disk.v1.InitialShards
-	(*RetainedCopy)(nil),    // 19: bivane.disk.v1.RetainedCopy
-	(*PendingUpdates)(nil),  // 20: bivane.disk.v1.PendingUpdates
-	(*Record)(nil),          // 21: bivane.wire.v1.Record
-	(*Edit)(nil),            // 22: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 23: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 24: bivane.wire.v1.Restore
-	(*ClientHistory)(nil),   // 25: bivane.wire.v1.ClientHistory
-	(*Ancestor)(nil),        // 26: bivane.wire.v1.Ancestor
-	(*ParkedUpdate)(nil),    // 27: bivane.wire.v1.ParkedUpdate
-	(*KeyedRecord)(nil),     // 28: bivane.wire.v1.KeyedRecord
+	(*RecoveryMarks)(nil),   // 3: bivane.disk.v1.RecoveryMarks
+	(*CleanStop)(nil),       // 4: bivane.disk.v1.CleanStop
+	(*DocumentCommand)(nil), // 5: bivane.disk.v1.DocumentCommand
+	(*DutyMark)(nil),        // 6: bivane.disk.v1.DutyMark
+	(*ArchiveProgress)(nil), // 7: bivane.disk.v1.ArchiveProgress
+	(*YjsCheckpoint)(nil),   // 8: bivane.disk.v1.YjsCheckpoint
+	(*ParkingChange)(nil),   // 9: bivane.disk.v1.ParkingChange
+	(*ClientRetention)(nil), // 10: bivane.disk.v1.ClientRetention
+	(*Watermark)(nil),       // 11: bivane.disk.v1.Watermark
+	(*ClientCounts)(nil),    // 12: bivane.disk.v1.ClientCounts
+	(*LargeEdit)(nil),       // 13: bivane.disk.v1.LargeEdit
+	(*DocumentState)(nil),   // 14: bivane.disk.v1.DocumentState
+	(*FenceCounts)(nil),     // 15: bivane.disk.v1.FenceCounts
+	(*RefusedEdit)(nil),     // 16: bivane.disk.v1.RefusedEdit
+	(*EpochStart)(nil),      // 17: bivane.disk.v1.EpochStart
+	(*ClientWindow)(nil),    // 18: bivane.disk.v1.ClientWindow
+	(*InitialShards)(nil),   // 19: bivane.disk.v1.InitialShards
+	(*RetainedCopy)(nil),    // 20: bivane.disk.v1.RetainedCopy
+	(*PendingUpdates)(nil),  // 21: bivane.disk.v1.PendingUpdates
+	(*Record)(nil),          // 22: bivane.wire.v1.Record
+	(*Edit)(nil),            // 23: bivane.wire.v1.Edit
+	(*Snapshot)(nil),        // 24: bivane.wire.v1.Snapshot
+	(*Restore)(nil),         // 25: bivane.wire.v1.Restore
+	(*ClientHistory)(nil),   // 26: bivane.wire.v1.ClientHistory
+	(*Ancestor)(nil),        // 27: bivane.wire.v1.Ancestor
+	(*ParkedUpdate)(nil),    // 28: bivane.wire.v1.ParkedUpdate
+	(*KeyedRecord)(nil),     // 29: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	21, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	22, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
 	2,  // 1: bivane.disk.v1.ReplicaState.closed_term:type_name -> bivane.disk.v1.ClosedTerm
-	22, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	23, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
-	14, // 4: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	24, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
-	12, // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
-	9,  // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	25, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
-	7,  // 9: bivane.disk.v1.DocumentCommand.yjs_checkpoint:type_name -> bivane.disk.v1.YjsCheckpoint
-	8,  // 10: bivane.disk.v1.DocumentCommand.parking_change:type_name -> bivane.disk.v1.ParkingChange
-	5,  // 11: bivane.disk.v1.DocumentCommand.duty_marks:type_name -> bivane.disk.v1.DutyMark
+	23, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	24, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	15, // 4: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	25, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	13, // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
+	10, // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	26, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
+	8,  // 9: bivane.disk.v1.DocumentCommand.yjs_checkpoint:type_name -> bivane.disk.v1.YjsCheckpoint
+	9,  // 10: bivane.disk.v1.DocumentCommand.parking_change:type_name -> bivane.disk.v1.ParkingChange
+	6,  // 11: bivane.disk.v1.DocumentCommand.duty_marks:type_name -> bivane.disk.v1.DutyMark
 	0,  // 12: bivane.disk.v1.DutyMark.duty:type_name -> bivane.disk.v1.Duty
-	6,  // 13: bivane.disk.v1.DutyMark.archive:type_name -> bivane.disk.v1.ArchiveProgress
-	26, // 14: bivane.disk.v1.ArchiveProgress.ancestors:type_name -> bivane.wire.v1.Ancestor
-	27, // 15: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
-	10, // 16: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
-	10, // 17: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
-	10, // 18: bivane.disk.v1.ClientRetention.expired_requests:type_name -> bivane.disk.v1.Watermark
-	14, // 19: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	24, // 20: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
-	12, // 21: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
-	9,  // 22: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	11, // 23: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
-	5,  // 24: bivane.disk.v1.DocumentState.duty_marks:type_name -> bivane.disk.v1.DutyMark
-	15, // 25: bivane.disk.v1.FenceCounts.refused_edits:type_name -> bivane.disk.v1.RefusedEdit
-	28, // 26: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	7,  // 13: bivane.disk.v1.DutyMark.archive:type_name -> bivane.disk.v1.ArchiveProgress
+	27, // 14: bivane.disk.v1.ArchiveProgress.ancestors:type_name -> bivane.wire.v1.Ancestor
+	28, // 15: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
+	11, // 16: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
+	11, // 17: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
+	11, // 18: bivane.disk.v1.ClientRetention.expired_requests:type_name -> bivane.disk.v1.Watermark
+	15, // 19: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
+	25, // 20: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	13, // 21: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
+	10, // 22: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
+	12, // 23: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
+	6,  // 24: bivane.disk.v1.DocumentState.duty_marks:type_name -> bivane.disk.v1.DutyMark
+	16, // 25: bivane.disk.v1.FenceCounts.refused_edits:type_name -> bivane.disk.v1.RefusedEdit
+	29, // 26: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
@@ -2263,14 +2329,14 @@ func file_bivane_disk_v1_disk_proto_init() {
 	}
 	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_request_proto_init()
-	file_bivane_disk_v1_disk_proto_msgTypes[16].OneofWrappers = []any{}
+	file_bivane_disk_v1_disk_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -147,6 +147,57 @@ func (ReplicaStatus) EnumDescriptor() ([]byte, []int) {
 	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{1}
 }
 
+// FingerprintMatch says whether a node has a closed replica with a given fingerprint.
+type FingerprintMatch int32
+
+const (
+	// It has none, or it is loaded.
+	FingerprintMatch_FINGERPRINT_MATCH_DIFFERENT  FingerprintMatch = 0
+	FingerprintMatch_FINGERPRINT_MATCH_RECOVERING FingerprintMatch = 1
+	FingerprintMatch_FINGERPRINT_MATCH_INTACT     FingerprintMatch = 2
+)
+
+// Enum value maps for FingerprintMatch.
+var (
+	FingerprintMatch_name = map[int32]string{
+		0: "FINGERPRINT_MATCH_DIFFERENT",
+		1: "FINGERPRINT_MATCH_RECOVERING",
+		2: "FINGERPRINT_MATCH_INTACT",
+	}
+	FingerprintMatch_value = map[string]int32{
+		"FINGERPRINT_MATCH_DIFFERENT":  0,
+		"FINGERPRINT_MATCH_RECOVERING": 1,
+		"FINGERPRINT_MATCH_INTACT":     2,
+	}
+)
+
+func (x FingerprintMatch) Enum() *FingerprintMatch {
+	p := new(FingerprintMatch)
+	*p = x
+	return p
+}
+
+func (x FingerprintMatch) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FingerprintMatch) Descriptor() protoreflect.EnumDescriptor {
+	return file_bivane_wire_v1_replication_proto_enumTypes[2].Descriptor()
+}
+
+func (FingerprintMatch) Type() protoreflect.EnumType {
+	return &file_bivane_wire_v1_replication_proto_enumTypes[2]
+}
+
+func (x FingerprintMatch) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FingerprintMatch.Descriptor instead.
+func (FingerprintMatch) EnumDescriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{2}
+}
+
 // Entry is one Raft log entry.
 type Entry struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -810,7 +861,10 @@ type QueryBatch struct {
 	// Requests wait for these replicas, so the receiver does not pace its answers.
 	Urgent bool `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// The token of the clean stop that ended the sender's previous boot, or 0.
-	StopToken     uint64 `protobuf:"fixed64,3,opt,name=stop_token,json=stopToken,proto3" json:"stop_token,omitempty"`
+	StopToken uint64 `protobuf:"fixed64,3,opt,name=stop_token,json=stopToken,proto3" json:"stop_token,omitempty"`
+	// The fingerprints of closed replicas, as catalog.Fingerprint defines them. Releases before 0.4.0 ignore them.
+	Positions     []uint64 `protobuf:"fixed64,200,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Hashes        []uint64 `protobuf:"fixed64,201,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +918,20 @@ func (x *QueryBatch) GetStopToken() uint64 {
 		return x.StopToken
 	}
 	return 0
+}
+
+func (x *QueryBatch) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *QueryBatch) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
 }
 
 // StopToken announces a clean stop. The receiver keeps the token in memory, and an Outcome confirms that.
@@ -1234,8 +1302,10 @@ func (x *Report) GetShardIndex() *ClusterEntry {
 
 // ReportBatch holds one report for each query, in order.
 type ReportBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reports       []*Report              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reports []*Report              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	// One for each fingerprint of the QueryBatch.
+	Matches       []FingerprintMatch `protobuf:"varint,200,rep,packed,name=matches,proto3,enum=bivane.wire.v1.FingerprintMatch" json:"matches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1343,13 @@ func (*ReportBatch) Descriptor() ([]byte, []int) {
 func (x *ReportBatch) GetReports() []*Report {
 	if x != nil {
 		return x.Reports
+	}
+	return nil
+}
+
+func (x *ReportBatch) GetMatches() []FingerprintMatch {
+	if x != nil {
+		return x.Matches
 	}
 	return nil
 }
@@ -1343,13 +1420,15 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12\x19\n" +
 	"\basker_id\x18\b \x01(\x04R\aaskerId\x12\x1a\n" +
 	"\bobstacle\x18\x14 \x01(\tR\bobstacle\x12\x18\n" +
-	"\alineage\x18\x15 \x03(\x06R\alineage\"t\n" +
+	"\alineage\x18\x15 \x03(\x06R\alineage\"\xac\x01\n" +
 	"\n" +
 	"QueryBatch\x12/\n" +
 	"\aqueries\x18\x01 \x03(\v2\x15.bivane.wire.v1.QueryR\aqueries\x12\x16\n" +
 	"\x06urgent\x18\x02 \x01(\bR\x06urgent\x12\x1d\n" +
 	"\n" +
-	"stop_token\x18\x03 \x01(\x06R\tstopToken\"!\n" +
+	"stop_token\x18\x03 \x01(\x06R\tstopToken\x12\x1d\n" +
+	"\tpositions\x18\xc8\x01 \x03(\x06R\tpositions\x12\x17\n" +
+	"\x06hashes\x18\xc9\x01 \x03(\x06R\x06hashes\"!\n" +
 	"\tStopToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\"\x13\n" +
 	"\x11ComparisonRequest\"A\n" +
@@ -1376,9 +1455,10 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	" \x01(\bR\facceptsToken\x12 \n" +
 	"\vquarantined\x18\x10 \x01(\bR\vquarantined\x12=\n" +
 	"\vshard_index\x18\x0f \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\n" +
-	"shardIndex\"?\n" +
+	"shardIndex\"|\n" +
 	"\vReportBatch\x120\n" +
-	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports*\x80\x02\n" +
+	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports\x12;\n" +
+	"\amatches\x18\xc8\x01 \x03(\x0e2 .bivane.wire.v1.FingerprintMatchR\amatches*\x80\x02\n" +
 	"\n" +
 	"SignalKind\x12\x1b\n" +
 	"\x17SIGNAL_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -1393,7 +1473,11 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\rReplicaStatus\x12\x1a\n" +
 	"\x16REPLICA_STATUS_PRESENT\x10\x00\x12\x1a\n" +
 	"\x16REPLICA_STATUS_REMOVED\x10\x01\x12\x17\n" +
-	"\x13REPLICA_STATUS_LOST\x10\x02B/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\x13REPLICA_STATUS_LOST\x10\x02*s\n" +
+	"\x10FingerprintMatch\x12\x1f\n" +
+	"\x1bFINGERPRINT_MATCH_DIFFERENT\x10\x00\x12 \n" +
+	"\x1cFINGERPRINT_MATCH_RECOVERING\x10\x01\x12\x1c\n" +
+	"\x18FINGERPRINT_MATCH_INTACT\x10\x02B/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_replication_proto_rawDescOnce sync.Once
@@ -1407,50 +1491,52 @@ func file_bivane_wire_v1_replication_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_replication_proto_rawDescData
 }
 
-var file_bivane_wire_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_bivane_wire_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_bivane_wire_v1_replication_proto_goTypes = []any{
 	(SignalKind)(0),           // 0: bivane.wire.v1.SignalKind
 	(ReplicaStatus)(0),        // 1: bivane.wire.v1.ReplicaStatus
-	(*Entry)(nil),             // 2: bivane.wire.v1.Entry
-	(*RaftMessage)(nil),       // 3: bivane.wire.v1.RaftMessage
-	(*Signal)(nil),            // 4: bivane.wire.v1.Signal
-	(*Removal)(nil),           // 5: bivane.wire.v1.Removal
-	(*Prepare)(nil),           // 6: bivane.wire.v1.Prepare
-	(*Start)(nil),             // 7: bivane.wire.v1.Start
-	(*Outcome)(nil),           // 8: bivane.wire.v1.Outcome
-	(*Query)(nil),             // 9: bivane.wire.v1.Query
-	(*QueryBatch)(nil),        // 10: bivane.wire.v1.QueryBatch
-	(*StopToken)(nil),         // 11: bivane.wire.v1.StopToken
-	(*ComparisonRequest)(nil), // 12: bivane.wire.v1.ComparisonRequest
-	(*LagReport)(nil),         // 13: bivane.wire.v1.LagReport
-	(*LaggingVoter)(nil),      // 14: bivane.wire.v1.LaggingVoter
-	(*UnreachablePeers)(nil),  // 15: bivane.wire.v1.UnreachablePeers
-	(*Report)(nil),            // 16: bivane.wire.v1.Report
-	(*ReportBatch)(nil),       // 17: bivane.wire.v1.ReportBatch
-	(*Record)(nil),            // 18: bivane.wire.v1.Record
-	(*KeyedRecord)(nil),       // 19: bivane.wire.v1.KeyedRecord
-	(*Configuration)(nil),     // 20: bivane.wire.v1.Configuration
-	(*ClusterEntry)(nil),      // 21: bivane.wire.v1.ClusterEntry
+	(FingerprintMatch)(0),     // 2: bivane.wire.v1.FingerprintMatch
+	(*Entry)(nil),             // 3: bivane.wire.v1.Entry
+	(*RaftMessage)(nil),       // 4: bivane.wire.v1.RaftMessage
+	(*Signal)(nil),            // 5: bivane.wire.v1.Signal
+	(*Removal)(nil),           // 6: bivane.wire.v1.Removal
+	(*Prepare)(nil),           // 7: bivane.wire.v1.Prepare
+	(*Start)(nil),             // 8: bivane.wire.v1.Start
+	(*Outcome)(nil),           // 9: bivane.wire.v1.Outcome
+	(*Query)(nil),             // 10: bivane.wire.v1.Query
+	(*QueryBatch)(nil),        // 11: bivane.wire.v1.QueryBatch
+	(*StopToken)(nil),         // 12: bivane.wire.v1.StopToken
+	(*ComparisonRequest)(nil), // 13: bivane.wire.v1.ComparisonRequest
+	(*LagReport)(nil),         // 14: bivane.wire.v1.LagReport
+	(*LaggingVoter)(nil),      // 15: bivane.wire.v1.LaggingVoter
+	(*UnreachablePeers)(nil),  // 16: bivane.wire.v1.UnreachablePeers
+	(*Report)(nil),            // 17: bivane.wire.v1.Report
+	(*ReportBatch)(nil),       // 18: bivane.wire.v1.ReportBatch
+	(*Record)(nil),            // 19: bivane.wire.v1.Record
+	(*KeyedRecord)(nil),       // 20: bivane.wire.v1.KeyedRecord
+	(*Configuration)(nil),     // 21: bivane.wire.v1.Configuration
+	(*ClusterEntry)(nil),      // 22: bivane.wire.v1.ClusterEntry
 }
 var file_bivane_wire_v1_replication_proto_depIdxs = []int32{
-	2,  // 0: bivane.wire.v1.RaftMessage.entries:type_name -> bivane.wire.v1.Entry
+	3,  // 0: bivane.wire.v1.RaftMessage.entries:type_name -> bivane.wire.v1.Entry
 	0,  // 1: bivane.wire.v1.Signal.kind:type_name -> bivane.wire.v1.SignalKind
-	18, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
-	19, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
-	19, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
-	9,  // 5: bivane.wire.v1.QueryBatch.queries:type_name -> bivane.wire.v1.Query
-	14, // 6: bivane.wire.v1.LagReport.voters:type_name -> bivane.wire.v1.LaggingVoter
+	19, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
+	20, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
+	20, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
+	10, // 5: bivane.wire.v1.QueryBatch.queries:type_name -> bivane.wire.v1.Query
+	15, // 6: bivane.wire.v1.LagReport.voters:type_name -> bivane.wire.v1.LaggingVoter
 	1,  // 7: bivane.wire.v1.Report.status:type_name -> bivane.wire.v1.ReplicaStatus
-	18, // 8: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
-	20, // 9: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
-	21, // 10: bivane.wire.v1.Report.shard_index:type_name -> bivane.wire.v1.ClusterEntry
-	16, // 11: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	19, // 8: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
+	21, // 9: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
+	22, // 10: bivane.wire.v1.Report.shard_index:type_name -> bivane.wire.v1.ClusterEntry
+	17, // 11: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
+	2,  // 12: bivane.wire.v1.ReportBatch.matches:type_name -> bivane.wire.v1.FingerprintMatch
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_replication_proto_init() }
@@ -1465,7 +1551,7 @@ func file_bivane_wire_v1_replication_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_replication_proto_rawDesc), len(file_bivane_wire_v1_replication_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

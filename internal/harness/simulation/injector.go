@@ -138,8 +138,8 @@ func (n *injector) injectFault(chosen fault, targets []*world.Node) *activeFault
 	n.counters["fault."+chosen.name]++
 	n.onFault()
 	return n.addActiveFault(func() {
-		// The targets' view is most outdated now.
-		for _, d := range n.documents {
+		// The targets' view is most outdated now. The documents that a round has added stay closed.
+		for _, d := range n.documents[:min(len(n.documents), len(n.config.documentIDs))] {
 			d.readPage(drawOne(n.cluster, targets...), d.history.BeginRead("a read", 0), new(uint32(0)), func(*wire.Response) {})
 		}
 		n.tracef("HEAL %s %v", chosen.name, targets)

@@ -106,6 +106,9 @@ func (c *cluster) runRounds() {
 			c.runRound(clients, injected)
 		}
 	}
+	if c.config.world.Seed%closedRoundInterval == 1 && !c.hasEnded() {
+		c.runClosedRound(clients, injected)
+	}
 	clients.closeClients()
 	c.checkWritable(c.documents...)
 	c.checkContents()

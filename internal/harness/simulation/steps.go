@@ -84,6 +84,9 @@ func visitSteps(message *wire.Message, visit func(step string)) {
 		visit(stepQuery)
 	case *wire.Message_ReportBatch:
 		visit(stepReport)
+		for _, match := range body.ReportBatch.Matches {
+			visit("recovery." + match.String())
+		}
 		for _, report := range body.ReportBatch.Reports {
 			visit("recovery." + report.Status.String())
 			if len(report.Pending) > 0 {

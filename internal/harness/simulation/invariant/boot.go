@@ -22,6 +22,8 @@ type bootHistory struct {
 	node     *world.Node
 	env      *host.Environment
 	replicas map[replicaName]*replicaHistory
+	// keysByPosition holds the keys of the replicas that were stored at the start.
+	keysByPosition map[uint64]string
 	// undeliveredQueries holds the batches that the boot has sent and no node has received, by call ID.
 	undeliveredQueries map[uint64][]*wire.QueryBatch
 	// queries holds the boot's delivered batches. Each peer has its own call IDs, so two batches
@@ -65,7 +67,7 @@ type replicaHistory struct {
 func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *bootHistory {
 	b := &bootHistory{
 		Store: env.Disk.Store, written: node.Disk.Written(), number: len(monitor.bootLossCounts), monitor: monitor, node: node, env: env,
-		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{},
+		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{}, keysByPosition: map[uint64]string{},
 		undeliveredQueries: map[uint64][]*wire.QueryBatch{},
 		queries:            map[namedCall][]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
 	}
@@ -74,6 +76,7 @@ func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *
 		node.Disk.Synced().Scan(start, end, func(storeKey, value []byte) bool {
 			key, state := b.decodeReplica(storeKey, value)
 			group := monitor.GetGroup(key)
+			b.keysByPosition[location.Position(key)] = key
 			b.replicas[getReplicaName(state)] = &replicaHistory{
 				isRecovering: true, configurationCount: len(group.configurations),
 				committed: group.LastCommitted(), candidates: map[uint64]raft.Position{},
@@ -105,6 +108,9 @@ func (b *bootHistory) decodeReplica(storeKey, value []byte) (key string, state *
 func (b *bootHistory) Set(storeKey, value []byte) {
 	b.Store.Set(storeKey, value)
 	table := disk.Table(storeKey[0])
+	if table == disk.TableNode && b.isAlive() {
+		b.checkRecoveryMarks(storeKey, value)
+	}
 	if table == disk.TableQuarantined && b.isAlive() {
 		b.noteQuarantine(storeKey, disk.Decode[wire.ReplicaState](value))
 	}

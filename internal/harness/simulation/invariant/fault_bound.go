@@ -51,7 +51,7 @@ func (m *Monitor) NoteRepairs() {
 	for _, group := range m.groups {
 		for _, member := range group.Configuration().GetMembers() {
 			node := m.nodes[member.Node.Name]
-			if group.repairedLossCounts[member.ReplicaId] < len(node.lostDisks) && node.hasIntactReplica(group, member) {
+			if group.repairedLossCounts[member.ReplicaId] < len(node.lostDisks) && m.hasIntactReplica(node, group, member) {
 				group.repairedLossCounts[member.ReplicaId] = len(node.lostDisks)
 			}
 		}
@@ -80,14 +80,14 @@ func (n *nodeHistory) getHealthyBootID() uint64 {
 	return n.machines[0].Environment().BootID
 }
 
-func (n *nodeHistory) hasIntactReplica(group *Group, member *wire.Member) bool {
+func (m *Monitor) hasIntactReplica(n *nodeHistory, group *Group, member *wire.Member) bool {
 	if n.getHealthyBootID() == 0 {
 		return false
 	}
 	machine := n.machines[0]
 	synced, state := machine.Disk.Synced(), ReadState(machine.Disk.Written(), group.key)
 	minimum := raft.Position{Term: state.GetMinimumTerm(), Index: state.GetMinimumIndex()}
-	return state.GetRecoveredBootId() == n.getHealthyBootID() && group.IsStoredBy(synced, member) &&
+	return state != nil && !m.boots[machine].replicas[getReplicaName(state)].isRecovering && group.IsStoredBy(synced, member) &&
 		(!group.LastCommitted().IsBefore(minimum) || replication.HasStoredEntry(synced, state, minimum))
 }
 

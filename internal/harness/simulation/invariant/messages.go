@@ -65,6 +65,7 @@ func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Messag
 	}
 	answered := namedCall{from.Self.Name, message.ReplyTo}
 	boot.noteReports(answered, message.GetReportBatch().Reports)
+	boot.noteMatches(answered, message.GetReportBatch().Matches)
 	delete(boot.queries, answered)
 }
 

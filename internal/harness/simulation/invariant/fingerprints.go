@@ -1,0 +1,51 @@
+package invariant
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/bivane/fabric/internal/consensus/catalog"
+	"github.com/bivane/fabric/internal/consensus/raft"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// noteMatches counts a peer that has found a fingerprint equal as a reporter for the replica.
+func (b *bootHistory) noteMatches(answered namedCall, matches []wire.FingerprintMatch) {
+	for _, batch := range b.queries[answered] {
+		if len(matches) != len(batch.Positions) {
+			continue // The reply is to a call of another boot or machine.
+		}
+		for index, position := range batch.Positions {
+			state := ReadState(b.written, b.keysByPosition[position])
+			if state == nil || matches[index] == wire.FingerprintMatch_FINGERPRINT_MATCH_DIFFERENT {
+				continue
+			}
+			if replica := b.replicas[getReplicaName(state)]; !slices.Contains(replica.reporters, answered.peerName) {
+				replica.reporters = append(replica.reporters, answered.peerName)
+			}
+		}
+	}
+}
+
+// checkRecoveryMarks checks each recovery by a fingerprint, if storeKey is that of wire.RecoveryMarks. Such a replica has no
+// minimum, so its own log must have everything that was committed before the boot (I8).
+func (b *bootHistory) checkRecoveryMarks(storeKey, value []byte) {
+	if !bytes.HasPrefix(storeKey, disk.TableNode.Key(catalog.RecoveryMarkPrefix)) {
+		return
+	}
+	for _, position := range disk.Decode[wire.RecoveryMarks](value).Positions {
+		key := b.keysByPosition[position]
+		state := ReadState(b.written, key)
+		// The replica may have been written or removed since, in the same turn.
+		if state == nil || !b.replicas[getReplicaName(state)].isRecovering {
+			continue
+		}
+		replica := b.replicas[getReplicaName(state)]
+		replica.isRecovering = false
+		b.checkReporters(key, replica)
+		if last := (raft.Position{Term: state.CheckpointTerm, Index: state.CheckpointIndex}); last.IsBefore(replica.committed) && !b.mayLackSyncedKeys(key) {
+			b.monitor.reportf("I8 recovery of a stale log by its fingerprint", "%s recovered %s at %v, which had committed %v", b.node, key, last, replica.committed)
+		}
+	}
+}
