@@ -134,7 +134,9 @@ func (n *node) getStatistics(r *http.Request) (any, error) {
 		links := n.fabric.Links().Statistics()
 		ring := n.fabric.Overlay()
 		cluster := n.fabric.Membership().State()
+		counts := n.fabric.Statistics()
 		return admin.Statistics{
+			StoredReplicas: counts.Replication.StoredReplicas, LoadedReplicas: counts.Replication.LoadedReplicas, Repairs: counts.Repairs,
 			Node: n.self.Name, PID: os.Getpid(), BootID: n.env.BootID, IsJoined: ring.IsJoined(), Coordinate: ring.Coordinate(),
 			KnownSites: ring.Statistics().KnownSiteCount, RemovedSites: cluster.LostSites, RemovedNodes: cluster.LostNodes,
 			InterSiteBytes: links.InterSiteBytes, MaintenanceBytes: links.MaintenanceBytes,

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bivane/fabric/client"
-	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/harness/launcher"
 	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
@@ -125,16 +124,6 @@ func BenchmarkStoredRestart(b *testing.B) {
 	measurePhase(b, "cold", time.Now(), getColdURL, func() error {
 		time.Sleep(sampleDuration)
 		return nil
-	})
-}
-
-func BenchmarkStoredRepair(b *testing.B) {
-	nodes := startStoredCluster(b, 4).Nodes()
-	require.NoError(b, nodes[0].Kill())
-	measurePhase(b, "repair", time.Now(), func() string { return nodes[1].ClientURL + "/v1/docs/open/edits" }, func() error {
-		return waitForMetric("bivane_stored_replicas", nodes[1:], func(count int) bool {
-			return count >= 3*(*storedDocumentCount+1+location.ShardCount)
-		})
 	})
 }
 

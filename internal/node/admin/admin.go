@@ -32,6 +32,10 @@ type Statistics struct {
 	Coordinate       *wire.Coordinate `json:"coordinate"`
 	RemovedSites     []string         `json:"removed_sites,omitempty"`
 	RemovedNodes     []string         `json:"removed_nodes,omitempty"`
+	// These equal the metrics of the same names, whose scrape would make one node audit the cluster.
+	StoredReplicas int    `json:"stored_replicas"`
+	LoadedReplicas int    `json:"loaded_replicas"`
+	Repairs        uint64 `json:"repairs"`
 	// MaxAdminConnections is the number of open connections at which the admin port closes new ones.
 	MaxAdminConnections int `json:"max_admin_connections"`
 }
