@@ -44,6 +44,8 @@ type Shard struct {
 	// The first proposedCount proposals are in the log, and the first appliedCount await only their reply.
 	proposals                   []*proposal
 	proposedCount, appliedCount int
+	// unappliedCounts has the number of the proposals in the log that may change each key, if that is positive.
+	unappliedCounts map[string]int
 }
 
 type proposal struct {
@@ -57,7 +59,7 @@ type proposal struct {
 func NewShard(replica *replication.Replica) *Shard {
 	stored, _ := replica.Values().Get(countName)
 	recordCount, _ := binary.Uvarint(stored)
-	return &Shard{replica: replica, recordCount: recordCount}
+	return &Shard{replica: replica, recordCount: recordCount, unappliedCounts: map[string]int{}}
 }
 
 // RecordCount returns the number of registered keys.
@@ -141,7 +143,7 @@ func (s *Shard) Flush() {
 	for s.proposedCount < len(s.proposals) {
 		command := s.proposals[s.proposedCount].command
 		s.proposedCount++
-		s.replica.Propose(disk.Encode(command))
+		s.replica.Propose(disk.Encode(s.verifyCommand(command)))
 		if command.Create != nil {
 			s.replica.AnnounceCommit()
 		}
@@ -150,11 +152,17 @@ func (s *Shard) Flush() {
 
 // Apply implements replication.StateMachine.
 func (s *Shard) Apply(entry *wire.Entry) {
-	command := disk.Decode[wire.ShardCommand](entry.Data)
-	s.applying = stamp{position: entry.Index, timeMs: command.TimeMs}
-	registered := s.applyCommand(command)
-	for _, summary := range command.Summaries {
-		s.applySummary(summary)
+	var registered *wire.Record
+	if s.applyIfVerified(entry) {
+		// Applied again, it would replace the records of later entries.
+		s.replica.LimitReplay(1)
+	} else {
+		command := disk.Decode[wire.ShardCommand](entry.Data)
+		s.applying = stamp{position: entry.Index, timeMs: command.TimeMs}
+		registered = s.applyCommand(command)
+		for _, summary := range command.Summaries {
+			s.applySummary(summary)
+		}
 	}
 	if first, last := s.replica.AppliedRange(); last-first >= 2*retainedEntryCount {
 		s.replica.TruncateLog(last - retainedEntryCount)
@@ -163,6 +171,7 @@ func (s *Shard) Apply(entry *wire.Entry) {
 	// An owner has applied every earlier epoch, so the next command is its own oldest unapplied proposal.
 	if s.appliedCount < s.proposedCount {
 		s.proposals[s.appliedCount].registered = registered
+		visitKeys(s.proposals[s.appliedCount].command, s.releaseKey)
 		s.appliedCount++
 	}
 }
@@ -246,6 +255,7 @@ func (s *Shard) Checkpoint() {}
 func (s *Shard) StopOwnership() {
 	proposals := s.proposals
 	s.proposals, s.proposedCount, s.appliedCount = nil, 0, 0
+	clear(s.unappliedCounts)
 	for _, failed := range proposals {
 		failed.reply(replication.NewRedirect())
 	}

@@ -2044,7 +2044,9 @@ type ShardCommand struct {
 	// Set by the owner from cluster version 5 on: the Unix time of the command. The command then also maintains summaries.
 	TimeMs int64 `protobuf:"varint,17,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Each replaces an older one of its history.
-	Summaries     []*Summary `protobuf:"bytes,18,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	Summaries []*Summary `protobuf:"bytes,18,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	// Set by the owner: the command has only updates, and each replaces the record that the log before it registers.
+	IsVerified    bool `protobuf:"varint,240,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2135,6 +2137,66 @@ func (x *ShardCommand) GetSummaries() []*Summary {
 	return nil
 }
 
+func (x *ShardCommand) GetIsVerified() bool {
+	if x != nil {
+		return x.IsVerified
+	}
+	return false
+}
+
+// VerifiedShardCommand reads a ShardCommand without decoding its records.
+type VerifiedShardCommand struct {
+	state         protoimpl.MessageState         `protogen:"open.v1"`
+	Updates       []*VerifiedShardCommand_Update `protobuf:"bytes,3,rep,name=updates,proto3" json:"updates,omitempty"`
+	IsVerified    bool                           `protobuf:"varint,240,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifiedShardCommand) Reset() {
+	*x = VerifiedShardCommand{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifiedShardCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifiedShardCommand) ProtoMessage() {}
+
+func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifiedShardCommand.ProtoReflect.Descriptor instead.
+func (*VerifiedShardCommand) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *VerifiedShardCommand) GetUpdates() []*VerifiedShardCommand_Update {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
+func (x *VerifiedShardCommand) GetIsVerified() bool {
+	if x != nil {
+		return x.IsVerified
+	}
+	return false
+}
+
 // ShardRead is a linearizable read of one key's record.
 type ShardRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2145,7 +2207,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2219,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2232,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -2192,7 +2254,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2266,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2279,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -2243,7 +2305,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2317,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2330,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -2323,7 +2385,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2397,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2410,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -2371,7 +2433,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2445,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2458,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -2437,7 +2499,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2511,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2524,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -2502,7 +2564,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2576,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2589,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -2600,7 +2662,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2674,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2687,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -2694,7 +2756,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2768,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2781,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -2820,7 +2882,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2894,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2907,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Response) GetError() *Error {
@@ -3067,7 +3129,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3141,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3154,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -3153,7 +3215,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3227,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3240,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -3234,7 +3296,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3308,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3321,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -3306,7 +3368,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3380,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3393,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -3437,7 +3499,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3511,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3524,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -3536,7 +3598,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3610,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3623,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -3666,7 +3728,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3740,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3753,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -3770,7 +3832,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3844,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3857,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -3838,6 +3900,59 @@ func (x *Delivery) GetDelayedSeq() uint64 {
 		return x.DelayedSeq
 	}
 	return 0
+}
+
+// Update reads a KeyedRecord.
+type VerifiedShardCommand_Update struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifiedShardCommand_Update) Reset() {
+	*x = VerifiedShardCommand_Update{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifiedShardCommand_Update) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifiedShardCommand_Update) ProtoMessage() {}
+
+func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifiedShardCommand_Update.ProtoReflect.Descriptor instead.
+func (*VerifiedShardCommand_Update) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20, 0}
+}
+
+func (x *VerifiedShardCommand_Update) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *VerifiedShardCommand_Update) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
 }
 
 var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
@@ -3999,7 +4114,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bRelocate\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x126\n" +
-	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xfb\x02\n" +
+	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\x9d\x03\n" +
 	"\fShardCommand\x123\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06create\x121\n" +
 	"\x05abort\x18\x02 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x05abort\x125\n" +
@@ -4008,7 +4123,16 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0eis_speculative\x18\x0e \x01(\bR\risSpeculative\x12!\n" +
 	"\fuses_lineage\x18\x10 \x01(\bR\vusesLineage\x12\x17\n" +
 	"\atime_ms\x18\x11 \x01(\x03R\x06timeMs\x125\n" +
-	"\tsummaries\x18\x12 \x03(\v2\x17.bivane.wire.v1.SummaryR\tsummaries\"\x1d\n" +
+	"\tsummaries\x18\x12 \x03(\v2\x17.bivane.wire.v1.SummaryR\tsummaries\x12 \n" +
+	"\vis_verified\x18\xf0\x01 \x01(\bR\n" +
+	"isVerified\"\xb3\x01\n" +
+	"\x14VerifiedShardCommand\x12E\n" +
+	"\aupdates\x18\x03 \x03(\v2+.bivane.wire.v1.VerifiedShardCommand.UpdateR\aupdates\x12 \n" +
+	"\vis_verified\x18\xf0\x01 \x01(\bR\n" +
+	"isVerified\x1a2\n" +
+	"\x06Update\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\x1d\n" +
 	"\tShardRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"J\n" +
 	"\x0eShardBatchRead\x128\n" +
@@ -4234,58 +4358,60 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
-	(DocumentFlag)(0),          // 0: bivane.wire.v1.DocumentFlag
-	(ErrorCode)(0),             // 1: bivane.wire.v1.ErrorCode
-	(Tier)(0),                  // 2: bivane.wire.v1.Tier
-	(*Request)(nil),            // 3: bivane.wire.v1.Request
-	(*EarlyRead)(nil),          // 4: bivane.wire.v1.EarlyRead
-	(*Append)(nil),             // 5: bivane.wire.v1.Append
-	(*Parking)(nil),            // 6: bivane.wire.v1.Parking
-	(*ParkedUpdate)(nil),       // 7: bivane.wire.v1.ParkedUpdate
-	(*SnapshotGuard)(nil),      // 8: bivane.wire.v1.SnapshotGuard
-	(*CompactedSize)(nil),      // 9: bivane.wire.v1.CompactedSize
-	(*Read)(nil),               // 10: bivane.wire.v1.Read
-	(*CachedContent)(nil),      // 11: bivane.wire.v1.CachedContent
-	(*Fragment)(nil),           // 12: bivane.wire.v1.Fragment
-	(*ContentChunk)(nil),       // 13: bivane.wire.v1.ContentChunk
-	(*Snapshot)(nil),           // 14: bivane.wire.v1.Snapshot
-	(*SnapshotBase)(nil),       // 15: bivane.wire.v1.SnapshotBase
-	(*CompactionSource)(nil),   // 16: bivane.wire.v1.CompactionSource
-	(*Create)(nil),             // 17: bivane.wire.v1.Create
-	(*Delete)(nil),             // 18: bivane.wire.v1.Delete
-	(*Locate)(nil),             // 19: bivane.wire.v1.Locate
-	(*Move)(nil),               // 20: bivane.wire.v1.Move
-	(*Relocate)(nil),           // 21: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),       // 22: bivane.wire.v1.ShardCommand
-	(*ShardRead)(nil),          // 23: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),     // 24: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil), // 25: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),          // 26: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),       // 27: bivane.wire.v1.ShardListing
-	(*Backup)(nil),             // 28: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),      // 29: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),       // 30: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),            // 31: bivane.wire.v1.Restore
-	(*Response)(nil),           // 32: bivane.wire.v1.Response
-	(*Ack)(nil),                // 33: bivane.wire.v1.Ack
-	(*Edit)(nil),               // 34: bivane.wire.v1.Edit
-	(*Ancestor)(nil),           // 35: bivane.wire.v1.Ancestor
-	(*Page)(nil),               // 36: bivane.wire.v1.Page
-	(*Location)(nil),           // 37: bivane.wire.v1.Location
-	(*Error)(nil),              // 38: bivane.wire.v1.Error
-	(*Interest)(nil),           // 39: bivane.wire.v1.Interest
-	(*Delivery)(nil),           // 40: bivane.wire.v1.Delivery
-	(*PublishSummaries)(nil),   // 41: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),          // 42: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),      // 43: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),        // 44: bivane.wire.v1.ReadChanges
-	(*Node)(nil),               // 45: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),        // 46: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),             // 47: bivane.wire.v1.Record
-	(*Summary)(nil),            // 48: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),        // 49: bivane.wire.v1.SummaryPage
+	(DocumentFlag)(0),                   // 0: bivane.wire.v1.DocumentFlag
+	(ErrorCode)(0),                      // 1: bivane.wire.v1.ErrorCode
+	(Tier)(0),                           // 2: bivane.wire.v1.Tier
+	(*Request)(nil),                     // 3: bivane.wire.v1.Request
+	(*EarlyRead)(nil),                   // 4: bivane.wire.v1.EarlyRead
+	(*Append)(nil),                      // 5: bivane.wire.v1.Append
+	(*Parking)(nil),                     // 6: bivane.wire.v1.Parking
+	(*ParkedUpdate)(nil),                // 7: bivane.wire.v1.ParkedUpdate
+	(*SnapshotGuard)(nil),               // 8: bivane.wire.v1.SnapshotGuard
+	(*CompactedSize)(nil),               // 9: bivane.wire.v1.CompactedSize
+	(*Read)(nil),                        // 10: bivane.wire.v1.Read
+	(*CachedContent)(nil),               // 11: bivane.wire.v1.CachedContent
+	(*Fragment)(nil),                    // 12: bivane.wire.v1.Fragment
+	(*ContentChunk)(nil),                // 13: bivane.wire.v1.ContentChunk
+	(*Snapshot)(nil),                    // 14: bivane.wire.v1.Snapshot
+	(*SnapshotBase)(nil),                // 15: bivane.wire.v1.SnapshotBase
+	(*CompactionSource)(nil),            // 16: bivane.wire.v1.CompactionSource
+	(*Create)(nil),                      // 17: bivane.wire.v1.Create
+	(*Delete)(nil),                      // 18: bivane.wire.v1.Delete
+	(*Locate)(nil),                      // 19: bivane.wire.v1.Locate
+	(*Move)(nil),                        // 20: bivane.wire.v1.Move
+	(*Relocate)(nil),                    // 21: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),                // 22: bivane.wire.v1.ShardCommand
+	(*VerifiedShardCommand)(nil),        // 23: bivane.wire.v1.VerifiedShardCommand
+	(*ShardRead)(nil),                   // 24: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),              // 25: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil),          // 26: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),                   // 27: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),                // 28: bivane.wire.v1.ShardListing
+	(*Backup)(nil),                      // 29: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),               // 30: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),                // 31: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),                     // 32: bivane.wire.v1.Restore
+	(*Response)(nil),                    // 33: bivane.wire.v1.Response
+	(*Ack)(nil),                         // 34: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 35: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 36: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 37: bivane.wire.v1.Page
+	(*Location)(nil),                    // 38: bivane.wire.v1.Location
+	(*Error)(nil),                       // 39: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 40: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 41: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 42: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 43: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 44: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 45: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 46: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 47: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 48: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 49: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 50: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 51: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
@@ -4296,66 +4422,67 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	19, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
 	20, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
 	22, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	23, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	24, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	26, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	31, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	24, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	25, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	27, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	32, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
 	21, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	41, // 13: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	42, // 14: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	43, // 15: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	44, // 16: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	43, // 13: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	44, // 14: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	45, // 15: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	46, // 16: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
 	3,  // 17: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
 	9,  // 18: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
 	8,  // 19: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
 	6,  // 20: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
 	15, // 21: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	39, // 22: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	40, // 22: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
 	11, // 23: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	28, // 24: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	36, // 25: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	29, // 24: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	37, // 25: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
 	12, // 26: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	38, // 27: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	39, // 27: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
 	16, // 28: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
 	15, // 29: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	45, // 30: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	46, // 31: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	46, // 32: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	46, // 33: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	47, // 34: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	48, // 35: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
-	25, // 36: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	46, // 37: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	29, // 38: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	14, // 39: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	34, // 40: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	7,  // 41: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	30, // 42: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	38, // 43: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	47, // 44: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	33, // 45: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	36, // 46: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	37, // 47: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	47, // 48: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	12, // 49: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	27, // 50: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	29, // 51: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	28, // 52: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	7,  // 53: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	49, // 54: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
-	14, // 55: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	34, // 56: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	47, // 57: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 58: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 59: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 60: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	36, // 61: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	38, // 62: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	47, // 30: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	48, // 31: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	48, // 32: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	48, // 33: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	49, // 34: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	50, // 35: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	42, // 36: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	26, // 37: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	48, // 38: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	30, // 39: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	14, // 40: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	35, // 41: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	7,  // 42: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	31, // 43: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	39, // 44: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	49, // 45: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	34, // 46: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	37, // 47: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	38, // 48: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	49, // 49: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	12, // 50: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	28, // 51: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	30, // 52: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	29, // 53: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	7,  // 54: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	51, // 55: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	14, // 56: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	35, // 57: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	49, // 58: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 59: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 60: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 61: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	37, // 62: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	39, // 63: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -4387,17 +4514,17 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[2].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[5].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[7].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[25].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[26].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[33].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[36].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[27].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[34].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
