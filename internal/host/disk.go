@@ -35,6 +35,7 @@ type Store interface {
 type Disk struct {
 	Store
 	clock      *Clock
+	writers    []func()
 	waiting    []func()
 	inProgress []pendingSync
 	lastSyncID uint64
@@ -60,8 +61,15 @@ func (d *Disk) AfterSync(callback func()) {
 	d.waiting = append(d.waiting, callback)
 }
 
+// BeforeCommit runs write before the writes of this turn are committed, and so atomically with them.
+func (d *Disk) BeforeCommit(write func()) { d.writers = append(d.writers, write) }
+
 // Flush commits the writes of this turn, and starts a sync if a callback waits for one.
 func (d *Disk) Flush() {
+	for _, write := range d.writers {
+		write()
+	}
+	d.writers = d.writers[:0]
 	if len(d.waiting) == 0 {
 		d.Commit(0)
 		return

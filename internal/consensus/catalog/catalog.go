@@ -29,18 +29,20 @@ type Catalog struct {
 
 	env *host.Environment
 	// pinned holds the states of the loaded replicas, which may be newer than the stored ones.
-	pinned  map[string]*wire.ReplicaState
-	entries entryTable
-	nodes   *nodeTable
-	cache   *stateCache
-	index   placementIndex
-	marks   recoveryMarks
+	pinned map[string]*wire.ReplicaState
+	// dirtyKeys has the keys of the pinned states that have been written in this turn, perhaps several times each.
+	dirtyKeys []string
+	entries   entryTable
+	nodes     *nodeTable
+	cache     *stateCache
+	index     placementIndex
+	marks     recoveryMarks
 	// dormantGroupIDs has the groups of the dormant replicas by key.
 	dormantGroupIDs map[string][]uint64
 	// inactive has the Quarantined and the Unregistered replicas by key.
-	inactive   map[Lifecycle]map[string][]*wire.ReplicaState
-	counts     Counts
-	dataBuffer []byte
+	inactive                 map[Lifecycle]map[string][]*wire.ReplicaState
+	counts                   Counts
+	dataBuffer, encodeBuffer []byte
 }
 
 // Open reads the catalog from the store of env.
@@ -162,13 +164,42 @@ func (c *Catalog) PinState(key string, state *wire.ReplicaState) {
 
 // UnpinState makes the stored state of key the current one again.
 func (c *Catalog) UnpinState(key string) {
+	c.storeIfDirty(key)
 	delete(c.pinned, key)
 	c.entries.findEntry(key).flags &^= flagPinned
 }
 
-// WriteState stores the state of the active replica of key.
+// WriteState stores the state of the active replica of key. A pinned one is encoded only once, at the end of the turn.
 func (c *Catalog) WriteState(key string, state *wire.ReplicaState) {
-	stored := disk.Encode(state)
+	switch written := c.entries.findEntry(key); {
+	case written == nil || !written.hasFlag(flagPinned):
+		c.storeState(key, state)
+	case !written.hasFlag(flagDirty):
+		if len(c.dirtyKeys) == 0 {
+			c.env.Disk.BeforeCommit(c.storeDirtyStates)
+		}
+		written.flags |= flagDirty
+		c.dirtyKeys = append(c.dirtyKeys, key)
+	}
+}
+
+func (c *Catalog) storeDirtyStates() {
+	for _, key := range c.dirtyKeys {
+		c.storeIfDirty(key)
+	}
+	clear(c.dirtyKeys)
+	c.dirtyKeys = c.dirtyKeys[:0]
+}
+
+func (c *Catalog) storeIfDirty(key string) {
+	if found := c.entries.findEntry(key); found != nil && found.hasFlag(flagDirty) {
+		c.storeState(key, c.pinned[key])
+	}
+}
+
+func (c *Catalog) storeState(key string, state *wire.ReplicaState) {
+	c.encodeBuffer = disk.AppendEncoded(c.encodeBuffer[:0], state)
+	stored := c.encodeBuffer
 	written := c.setEntry(key, stored)
 	c.indexEntry(written, state)
 	if !written.hasFlag(flagPinned) {
@@ -183,11 +214,11 @@ func (c *Catalog) WriteState(key string, state *wire.ReplicaState) {
 // MarkRecovered is WriteState for a replica that takes part in its group from now on.
 func (c *Catalog) MarkRecovered(key string, state *wire.ReplicaState) {
 	state.RecoveredBootId = c.env.BootID
-	c.WriteState(key, state)
+	c.storeState(key, state)
 }
 
-// ShareNodes saves the memory of the members' nodes in a configuration that the caller has just decoded.
-func (c *Catalog) ShareNodes(configuration *wire.Configuration) { c.nodes.shareNodes(configuration) }
+// DecodeRecord decodes a record whose nodes are shared with the states, which saves most of its allocations.
+func (c *Catalog) DecodeRecord(encoded []byte) *wire.Record { return c.nodes.decodeRecord(encoded) }
 
 // CreateState adds an active replica for a key that has none.
 func (c *Catalog) CreateState(key string, state *wire.ReplicaState) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -360,4 +361,34 @@ func TestRecoveryMarkLastsForOneFurtherBootUnlessItsReplicaWasSetAside(t *testin
 			require.Equal(t, expected, f.FindState("key").RecoveredBootId)
 		}
 	}
+}
+
+func TestPinnedStateIsStoredWithTheCommitOfItsTurnOrWhenItIsUnpinned(t *testing.T) {
+	f := newFixture()
+	f.CreateState("a", newState(0, 1, 2))
+	state := f.FindState("a")
+	f.PinState("a", state)
+	for term := range uint64(2) {
+		state.Term = term + 1
+		f.WriteState("a", state)
+	}
+	require.Zero(t, f.reopen().FindState("a").Term)
+	f.env.Disk.Flush()
+	require.EqualValues(t, 2, f.reopen().FindState("a").Term)
+
+	state.Term = 3
+	f.WriteState("a", state)
+	f.UnpinState("a")
+	require.EqualValues(t, 3, f.FindState("a").Term)
+	f.DeleteState("a")
+	f.env.Disk.Flush()
+	require.Nil(t, f.reopen().FindState("a"))
+}
+
+func TestDecodedRecordsShareTheirNodes(t *testing.T) {
+	f, record := newFixture(), newState(0, 1, 2).Record
+	record.Configuration.CopyHolders, record.Configuration.FormerOwners = []*wire.Node{newNode(3)}, []*wire.Node{newNode(4), newNode(1)}
+	first, second := f.DecodeRecord(disk.Encode(record)), f.DecodeRecord(disk.Encode(record))
+	require.True(t, proto.Equal(record, first))
+	require.Same(t, first.Configuration.Members[1].Node, second.Configuration.FormerOwners[1])
 }

@@ -31,6 +31,9 @@ func (c *Catalog) AddDormant(group *wire.KeyedRecord) {
 
 // FindDormant returns the record of the dormant replica of key in the group groupID, or nil.
 func (c *Catalog) FindDormant(key string, groupID uint64) *wire.Record {
+	if !slices.Contains(c.dormantGroupIDs[key], groupID) {
+		return nil
+	}
 	value, found := c.env.Disk.Get(makeDormantKey(key, groupID))
 	if !found {
 		return nil

@@ -26,6 +26,8 @@ type entryFlags uint8
 const (
 	// flagPinned says that the current state is in Catalog.pinned, and may differ from the entry.
 	flagPinned entryFlags = 1 << iota
+	// flagDirty says that the pinned state has to be stored in this turn.
+	flagDirty
 	flagPending
 	flagDisplaced
 	flagMayHaveMissedRemoval

@@ -48,6 +48,7 @@ func (c *Catalog) AddInactive(lifecycle Lifecycle, key string, state *wire.Repli
 // AddUnregistered adds the stored state of the active replica of key, which a restart would load, as an Unregistered replica
 // that has to recover. It returns that state. The caller deletes the active replica.
 func (c *Catalog) AddUnregistered(key string) *wire.ReplicaState {
+	c.storeIfDirty(key)
 	stored := c.decodeEntry(c.entries.findEntry(key))
 	stored.RecoveredBootId, stored.ClosedTerm = 0, nil
 	c.AddInactive(Unregistered, key, stored)

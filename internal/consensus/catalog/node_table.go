@@ -126,7 +126,22 @@ func (t *nodeTable) decodeCompact(compact string) *wire.ReplicaState {
 	t.scratch = append(t.scratch[:0], compact...)
 	references, length := protowire.ConsumeBytes(t.scratch)
 	state := disk.Decode[wire.ReplicaState](t.scratch[length:])
-	configuration, memberIndex := state.Record.Configuration, 0
+	t.attachNodes(state.Record.Configuration, references)
+	return state
+}
+
+// decodeRecord returns a new record that shares only its nodes.
+func (t *nodeTable) decodeRecord(encoded []byte) *wire.Record {
+	t.references = t.references[:0]
+	t.stripped = t.appendStripped(t.stripped[:0], encoded, roleRecord)
+	record := disk.Decode[wire.Record](t.stripped)
+	t.attachNodes(record.Configuration, t.references)
+	return record
+}
+
+// attachNodes undoes appendStripped.
+func (t *nodeTable) attachNodes(configuration *wire.Configuration, references []byte) {
+	memberIndex := 0
 	for len(references) > 0 {
 		reference, length := binary.Uvarint(references)
 		references = references[length:]
@@ -139,14 +154,5 @@ func (t *nodeTable) decodeCompact(compact string) *wire.ReplicaState {
 			configuration.Members[memberIndex].Node = node
 			memberIndex++
 		}
-	}
-	return state
-}
-
-// shareNodes replaces the members' nodes in a configuration that has just been decoded with the equal ones of the table.
-func (t *nodeTable) shareNodes(configuration *wire.Configuration) {
-	for _, member := range configuration.Members {
-		index := t.getNodeIndex(member.Node)
-		member.Node = t.nodes[index]
 	}
 }

@@ -3,7 +3,6 @@ package replication
 import (
 	"time"
 
-	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -74,8 +73,7 @@ func (a *applier) applyEntries() {
 
 func (a *applier) applyConfiguration(entry *wire.Entry) {
 	r, e := a.replica, a.replica.engine
-	record, previous := disk.Decode[wire.Record](entry.Data), r.Configuration()
-	e.catalog.ShareNodes(record.Configuration)
+	record, previous := e.catalog.DecodeRecord(entry.Data), r.Configuration()
 	a.setRecord(record)
 	a.recordFormerHolders(previous)
 	a.adoptConfiguration()
