@@ -14,7 +14,11 @@ const (
 	// publicationDelay merges the last steps of a move, and the documents of one failover.
 	publicationDelay      = 100 * time.Millisecond
 	publicationRetryDelay = time.Second
-	maxUpdateCount        = 256
+	// The registration of a move in the background waits for the others of its batch. The record of the election
+	// before it waits for that registration, which replaces it.
+	backgroundRegistrationDelay = 15 * time.Millisecond
+	backgroundElectionDelay     = 500 * time.Millisecond
+	maxUpdateCount              = 256
 	// registrationStallTimeout exceeds a lookup of the home shard and a commit in it.
 	registrationStallTimeout = 2 * time.Second
 	// maxDeferredHintCount is the queue length at which a renewal of hints is dropped.
@@ -91,7 +95,7 @@ func (d *Directory) AwaitTombstone(replica *replication.Replica, done func()) {
 // DeferPublication publishes a record whose configuration is not new, when the node has CPU to spare.
 // Until then the previous record still leads to this replica. If only the epoch is new, it renews the hints.
 func (d *Directory) DeferPublication(replica *replication.Replica) {
-	if d.isDeferred[replica] || replica.IsPublished() && len(d.isDeferred) >= maxDeferredHintCount {
+	if d.isDeferred[replica] || replica.IsPublished() && (replica.IsBackground() || len(d.isDeferred) >= maxDeferredHintCount) {
 		return
 	}
 	d.isDeferred[replica] = true
@@ -116,15 +120,28 @@ func (d *Directory) queuePublication(replica *replication.Replica) {
 	queue := d.publications[shardKey]
 	if queue == nil {
 		queue = &publication{shardKey: shardKey, progressAt: d.env.Clock.Now()}
-		queue.timer = d.env.Clock.AfterFunc(publicationDelay, func() { d.publishRecords(queue) })
+		queue.timer = d.env.Clock.NewTimer(func() { d.publishRecords(queue) })
 		d.publications[shardKey] = queue
 	}
 	if !d.isQueued[replica] {
 		d.isQueued[replica] = true
 		queue.replicas = append(queue.replicas, replica)
 	}
-	if needsRegistration(replica) && len(queue.replicas) > 0 {
-		queue.timer.RunWithin(max(0, queue.retryAt-d.env.Clock.Now()))
+	if needsRegistration(replica) && len(queue.replicas) > 0 || queue.inFlightCount == 0 {
+		queue.timer.RunWithin(max(getPublicationDelay(replica), queue.retryAt-d.env.Clock.Now()))
+	}
+}
+
+func getPublicationDelay(replica *replication.Replica) time.Duration {
+	switch {
+	case needsRegistration(replica) && replica.IsBackground():
+		return backgroundRegistrationDelay
+	case needsRegistration(replica):
+		return 0
+	case replica.IsBackground() && replica.Configuration().Term < replica.Term():
+		return backgroundElectionDelay
+	default:
+		return publicationDelay
 	}
 }
 
@@ -142,7 +159,8 @@ func (d *Directory) publishRecords(queue *publication) {
 	command := &wire.ShardCommand{}
 	for _, replica := range replicas {
 		command.Updates = append(command.Updates, &wire.KeyedRecord{Key: replica.Key(), Record: replica.Record()})
-		if !needsRegistration(replica) {
+		// The hints of repaired closed documents would only evict useful ones. The next open renews them.
+		if !needsRegistration(replica) && !replica.IsBackground() {
 			d.router.PushRecord(replica.Key(), replica.Record())
 		}
 	}

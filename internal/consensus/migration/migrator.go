@@ -111,6 +111,7 @@ type Migrator struct {
 	inboundByKey    map[string]*receiver
 	relays          map[uint64]*relay
 	ingress, egress *throttle
+	reservations    *reservationBatcher
 	offers          *simplelru.LRU[reservationID, offer]
 	statistics      Statistics
 	// retainedBytes is the most omitted content that the relays keep in memory.
@@ -152,7 +153,7 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 		waiters: map[*replication.Replica][]*host.Timer{}, inboundByKey: map[string]*receiver{}, relays: map[uint64]*relay{},
 		preemptorCounts: map[*replication.Replica]int{}, replacementCounts: map[*replication.Replica][admission.ClassCount]int{},
 		ingress: newThrottle(env, bytesPerSecond), egress: newThrottle(env, bytesPerSecond), disk: diskBudget{spareBytes: math.MaxInt64},
-		sizeRefusals: sizeRefusals,
+		sizeRefusals: sizeRefusals, reservations: newReservationBatcher(env),
 	}
 }
 
@@ -166,6 +167,12 @@ func (m *Migrator) Statistics() Statistics {
 // CanMove reports whether replica is the owner and no move of its group is in progress.
 func (m *Migrator) CanMove(replica *replication.Replica) bool {
 	return replica.CanReconfigure() && m.moves[replica] == nil && !location.IsMoving(replica.Configuration())
+}
+
+// IsRepairing reports whether this node drives a repair of the group of replica.
+func (m *Migrator) IsRepairing(replica *replication.Replica) bool {
+	own := m.moves[replica]
+	return own != nil && own.plan.Priority.GetRepair()
 }
 
 // HasOtherTarget reports whether a move in progress, which an earlier owner may have started, has its target outside site.
@@ -213,8 +220,8 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 		replica.ProposeConfiguration(func(next *wire.Configuration) { addLearners(replica, next, voters, plan, m.env.Clock.WallTime()) }, nil)
 	}
 	handleReservation := func(voters []*wire.Member, err error) {
-		// Several targets may admit moves at once. A repair has been paced before its reservation.
-		if err != nil || plan.Priority.GetRepair() {
+		// Several targets may admit moves at once. A repair or a return has been paced before its reservation.
+		if err != nil || plan.Priority.GetRepair() || replica.IsBackground() {
 			proposeLearners(voters, err)
 		} else {
 			m.env.Admission.Defer(admission.Move, sourceCost, func() { proposeLearners(voters, nil) })
@@ -227,7 +234,9 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 		}
 		return voters != nil
 	}
-	if !started.useOffer() {
+	if replica.IsBackground() {
+		m.reserveWithin(batchTimeout, replica.Key(), plan.Voters, request, handleReservation)
+	} else if !started.useOffer() {
 		m.Reserve(replica.Key(), plan.Voters, request, handleReservation)
 	}
 }

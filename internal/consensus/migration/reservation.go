@@ -21,7 +21,7 @@ const (
 	maxReserveWait = reserveTimeout * 3 / 4
 	// followerCost is the CPU time that a move costs a new voter. ownerCost adds the election, the
 	// publication of the record and the subscriptions that follow.
-	followerCost = 150 * time.Microsecond
+	followerCost = 80 * time.Microsecond
 	ownerCost    = 2500 * time.Microsecond
 	// A node with edits needs 20 s to admit maxMoveBacklog owners.
 	maxMoveBacklog = int(20 * time.Second / (3 * ownerCost))
@@ -35,6 +35,11 @@ func (m *Migrator) HasMoveBacklog() bool {
 // Reserve asks each of nodes to admit a replica of key. The first also reserves the followers that
 // request asks for. done receives the nodes and their boot IDs, the first node first.
 func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve, done func([]*wire.Member, error)) {
+	m.reserveWithin(0, key, nodes, request, done)
+}
+
+// reserveWithin is Reserve whose calls may wait for maxDelay, to join a batch.
+func (m *Migrator) reserveWithin(maxDelay time.Duration, key string, nodes []*wire.Node, request *wire.Reserve, done func([]*wire.Member, error)) {
 	if len(nodes) == 0 {
 		done(nil, nil)
 		return
@@ -43,8 +48,7 @@ func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve
 	remainingCount := len(nodes)
 	var firstError error
 	for index, node := range nodes {
-		message := &wire.Message{Key: key, Body: &wire.Message_Reserve{Reserve: request}}
-		m.links.GetPeer(node).Call(message, reserveTimeout, func(reply *wire.Message, err error) {
+		handleReply := func(reply *wire.Message, err error) {
 			if reply.GetReservation().GetIsSizeRefused() {
 				m.sizeRefusals.Add(reservationID{key, node.Name}, m.env.Clock.Now()+sizeRefusalLifetime)
 			}
@@ -58,8 +62,11 @@ func (m *Migrator) Reserve(key string, nodes []*wire.Node, request *wire.Reserve
 			if remainingCount == 0 {
 				done(slices.Concat(members...), firstError)
 			}
-		})
-		request = withoutFollowers(request)
+		}
+		m.reservations.sendRequest(m.links.GetPeer(node), reservationItem{key, request, handleReply}, maxDelay)
+		if request.FollowerCount > 0 {
+			request = withoutFollowers(request)
+		}
 	}
 }
 
@@ -81,6 +88,10 @@ func isOptional(priority *wire.Priority) bool { return priority.GetSavingPerByte
 
 func withoutFollowers(request *wire.Reserve) *wire.Reserve {
 	return &wire.Reserve{SizeBytes: request.SizeBytes, Priority: request.Priority, Source: request.Source, Holders: request.Holders}
+}
+
+func isHolder(request *wire.Reserve, node *wire.Node) bool {
+	return slices.ContainsFunc(request.Holders, func(holder *wire.Node) bool { return holder.Name == node.Name })
 }
 
 // HandleReserve admits a replica, and then its followers. An admission holds nothing, so two
@@ -139,7 +150,7 @@ func (m *Migrator) admitReplica(key string, request *wire.Reserve, done func(err
 		}
 		return nil
 	}
-	if slices.ContainsFunc(request.Holders, func(node *wire.Node) bool { return node.Name == m.env.Self.Name }) {
+	if isHolder(request, m.env.Self) {
 		if isOwner && m.links.Self().GetDiskPressure() > host.GetDepartureLimit(request.SizeBytes) {
 			done(errNoDiskSpace)
 		} else if isOwner {
@@ -163,12 +174,13 @@ func (m *Migrator) admitReplica(key string, request *wire.Reserve, done func(err
 	if request.SizeBytes > chunkBytes*3/4 {
 		source.PrepareBulk()
 	}
-	cost := followerCost
+	replicaCount := max(1, int(request.BatchSize))
+	cost := time.Duration(replicaCount) * followerCost
 	if isOwner {
 		cost = ownerCost
 	}
 	m.ingress.enqueueRequest(&throttleRequest{
-		sizeBytes: int(min(request.SizeBytes, chunkBytes)), cost: cost, check: check, priority: request.Priority, isFollower: !isOwner,
+		sizeBytes: min(int(request.SizeBytes), replicaCount*chunkBytes), cost: cost, check: check, priority: request.Priority, isFollower: !isOwner,
 		// The node may fill while the request waits.
 		done: func(err error) { done(cmp.Or(err, m.handler.CheckCapacity())) },
 	})

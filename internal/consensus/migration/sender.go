@@ -18,6 +18,8 @@ const (
 	chunkBytes = 64 << 10
 	// chunkCost is the CPU time of reading and sending a full chunk.
 	chunkCost = 200 * time.Microsecond
+	// minChunkCost is that of finding the state in the store, however small it is.
+	minChunkCost = 40 * time.Microsecond
 	// These bound the unacknowledged bytes of a transfer. Live chunks have the window of a Raft follower,
 	// because they must keep up with the same writers.
 	backlogWindowBytes = 4 << 20
@@ -179,7 +181,7 @@ func (s *sender) queueChunk() {
 	if cost := chunkCost * time.Duration(sizeBytes) / chunkBytes; isLive {
 		env.Admission.Defer(admission.Edit, cost, func() { s.sendChunk(nil) })
 	} else {
-		s.migrator.egress.enqueueRequest(&throttleRequest{sizeBytes: sizeBytes, cost: cost, priority: s.priority, done: s.sendChunk})
+		s.migrator.egress.enqueueRequest(&throttleRequest{sizeBytes: sizeBytes, cost: max(cost, minChunkCost), priority: s.priority, done: s.sendChunk})
 	}
 }
 

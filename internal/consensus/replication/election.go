@@ -46,6 +46,17 @@ type election struct {
 // AwaitOwner looks for an owner, by an election if needed. It calls done when this replica or
 // another is known to be the owner, or when the attempt has failed.
 func (r *Replica) AwaitOwner(done func()) {
+	r.isBackground = false
+	r.awaitOwner(done)
+}
+
+// AwaitOwnerInBackground is AwaitOwner for a closed group that no client waits for.
+func (r *Replica) AwaitOwnerInBackground(done func()) {
+	r.isBackground = true
+	r.awaitOwner(done)
+}
+
+func (r *Replica) awaitOwner(done func()) {
 	if r.IsOwner() {
 		done()
 		return

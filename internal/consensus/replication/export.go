@@ -14,6 +14,9 @@ import (
 // pairOverheadBytes bounds the encoding of a wire.KeyValue apart from its key and value.
 const pairOverheadBytes = 16
 
+// nameLimit follows the name of every value.
+const nameLimit = "\xff"
+
 // Export reads the applied state of a leader for a transfer, while that state changes.
 //
 // It first reads the backlog, which is the entries and values that existed at its start, and then the
@@ -94,7 +97,7 @@ func (e *Export) ReadChunk(maxBytes int) (chunk *wire.Chunk, sizeBytes int) {
 			Record: r.state.Record, ReplicaId: e.replicaID, SenderId: r.ID(), Term: r.state.Term,
 			AppliedTerm: r.log.Applied().Term, AppliedIndex: r.log.Applied().Index,
 			TruncatedTerm: r.log.Truncated().Term, TruncatedIndex: r.log.Truncated().Index,
-			FirstIndex: r.state.FirstIndex, ControlIndexes: slices.Clone(r.state.ControlIndexes),
+			FirstIndex: r.state.FirstIndex, ControlIndexes: slices.Clone(r.state.ControlIndexes), IsBackground: r.isBackground,
 		}
 	}
 	return chunk, maxBytes - output.freeBytes
@@ -115,7 +118,8 @@ func (e *Export) scanValues(output *chunkWriter) {
 	}
 	values := e.replica.Values()
 	e.isScanned = true
-	values.store.Scan(values.makeKey(e.nextName), values.id.makeKey(valueSection+1), func(key, value []byte) bool {
+	// Bounds within the section let the store skip the files that have none of the replica's values.
+	values.store.Scan(values.makeKey(e.nextName), values.makeKey(nameLimit), func(key, value []byte) bool {
 		e.nextName = string(key[storagePrefixLength+1:]) + "\x00"
 		e.isScanned = output.addPair(&wire.KeyValue{Key: bytes.Clone(key[storagePrefixLength:]), Value: bytes.Clone(value)})
 		return e.isScanned

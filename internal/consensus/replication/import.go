@@ -174,7 +174,7 @@ func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
 	engine.HandleRaftMessage(owner, key, &wire.RaftMessage{
 		GroupId: header.Record.Configuration.GroupId, Type: int32(raftpb.MsgApp),
 		From: header.SenderId, To: header.ReplicaId, Term: header.Term,
-		LogTerm: applied.Term, Index: applied.Index, Commit: applied.Index,
+		LogTerm: applied.Term, Index: applied.Index, Commit: applied.Index, IsBackground: header.IsBackground,
 	})
 	return nil
 }

@@ -113,6 +113,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 	}
 	if !isResponse {
 		replica.markUsed()
+		replica.isBackground = message.IsBackground && !replica.hasServed
 	}
 	if raft.IsElectionMessage(raftpb.MessageType(message.Type)) {
 		replica.votes.handleMessage(message)

@@ -5,9 +5,10 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
-// A member that misses every attempt finds its removal when it compares its replicas with its peers.
+// A member that misses every attempt, or has been down for long, finds its removal when it compares its replicas with its peers.
 const (
 	removalAttemptCount  = 5
 	removalRetryInterval = 2 * time.Second
@@ -19,6 +20,9 @@ func newRemoval(key string, record *wire.Record) *wire.Message {
 
 func (e *Engine) announceRemoval(key string, record *wire.Record, member *wire.Member) {
 	peer := e.links.GetPeer(member.Node)
+	if peer.DownDuration() >= timeouts.ClosedRepair && !record.Configuration.Deleted {
+		return
+	}
 	attemptCount := 0
 	var attempt func()
 	attempt = func() {
@@ -41,8 +45,10 @@ func (e *Engine) HandleRemoval(key string, record *wire.Record) bool {
 	if verdict == location.VerdictConflict {
 		e.registry.RequestComparison(key)
 	}
-	if pointer := e.findPointer(key); pointer != nil && record.GetConfiguration().GetGeneration() > pointer.Configuration.Generation {
-		e.storePointer(key, record)
+	if generation := record.GetConfiguration().GetGeneration(); generation > 0 {
+		if pointer := e.findPointer(key); pointer != nil && generation > pointer.Configuration.Generation {
+			e.storePointer(key, record)
+		}
 	}
 	return verdict == location.VerdictErase
 }

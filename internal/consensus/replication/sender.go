@@ -95,6 +95,7 @@ func (s *sender) transmitMessage(message *outgoingMessage) {
 		return
 	}
 	message.envelope.Key, message.GroupId, message.From = r.key, r.groupID, r.ID()
+	message.IsBackground = r.isBackground
 	if raft.IsElectionMessage(messageType) {
 		// The recipient passes this position to raft.Core.LearnCommit.
 		message.CommitTerm, message.Commit = r.Configuration().Term, r.Configuration().Index

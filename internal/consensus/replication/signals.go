@@ -70,6 +70,7 @@ func (s *signaler) broadcastSignal(kind wire.SignalKind) {
 // handleDemand processes a signal that asks for the leader.
 func (s *signaler) handleDemand(sender *endpoint, signal *wire.Signal) {
 	r := s.replica
+	r.isBackground = false
 	if signal.Kind == wire.SignalKind_SIGNAL_KIND_DRAINING {
 		sender.isDraining = true
 		if r.leadership != nil {

@@ -89,7 +89,8 @@ func (e *endpoint) flushSpareAppends() {
 // to date, will commit without recipient.
 func (s *sender) isSpareAppend(message *wire.RaftMessage, recipient *endpoint) bool {
 	r := s.replica
-	if len(message.Entries) != 1 || len(message.Entries[0].Data) > maxSpareEntryBytes || !r.IsOwner() || r.core.Leader().AnnouncesCommits() {
+	if len(message.Entries) != 1 || message.Entries[0].IsConfiguration || len(message.Entries[0].Data) > maxSpareEntryBytes ||
+		!r.IsOwner() || r.core.Leader().AnnouncesCommits() {
 		return false
 	}
 	recipientRTT, _ := recipient.peer.RTT()

@@ -12,6 +12,8 @@ type usage struct {
 	pinCount   int
 	lastUsedAt time.Duration
 	hasServed  bool
+	// isBackground follows the last demand for the replica: a sweep's, a request's, or a message from a leader or a candidate.
+	isBackground bool
 }
 
 // Pin keeps the replica loaded until Unpin. A pinned group counts as open.
@@ -25,9 +27,12 @@ func (u *usage) Unpin() {
 
 // MarkServed notes that the replica has served a request, which delays its unloading.
 func (u *usage) MarkServed() {
-	u.hasServed = true
+	u.hasServed, u.isBackground = true, false
 	u.markUsed()
 }
+
+// IsBackground reports whether only a repair or a return uses the group. Its messages then yield to those that clients wait for.
+func (u *usage) IsBackground() bool { return u.isBackground }
 
 // IsOpen reports whether clients use the group.
 func (u *usage) IsOpen() bool { return u.pinCount > 0 || u.hasServed }

@@ -84,7 +84,9 @@ type Reserve struct {
 	// If not 0, the receiver is the next owner. It picks and reserves this many more voters.
 	FollowerCount uint32 `protobuf:"varint,4,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
 	// Nodes that already hold a replica and so need no transfer.
-	Holders       []*Node `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders []*Node `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	// If not 0, the message has no key, and is for this many replicas of at most one chunk each. size_bytes is their sum.
+	BatchSize     uint32 `protobuf:"varint,6,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *Reserve) GetHolders() []*Node {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *Reserve) GetBatchSize() uint32 {
+	if x != nil {
+		return x.BatchSize
+	}
+	return 0
 }
 
 // Reservation answers a Reserve.
@@ -482,8 +491,10 @@ type TransferHeader struct {
 	// As in ReplicaState.
 	FirstIndex     uint64   `protobuf:"varint,9,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	ControlIndexes []uint64 `protobuf:"varint,10,rep,packed,name=control_indexes,json=controlIndexes,proto3" json:"control_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in RaftMessage.
+	IsBackground  bool `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferHeader) Reset() {
@@ -584,6 +595,13 @@ func (x *TransferHeader) GetControlIndexes() []uint64 {
 		return x.ControlIndexes
 	}
 	return nil
+}
+
+func (x *TransferHeader) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 // Chunk is one part of a state transfer. A ChunkAck answers it.
@@ -843,14 +861,16 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x1ebivane/wire/v1/migration.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"J\n" +
 	"\bPriority\x12\x16\n" +
 	"\x06repair\x18\x01 \x01(\bR\x06repair\x12&\n" +
-	"\x0fsaving_per_byte\x18\x02 \x01(\x01R\rsavingPerByte\"\xe3\x01\n" +
+	"\x0fsaving_per_byte\x18\x02 \x01(\x01R\rsavingPerByte\"\x82\x02\n" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x124\n" +
 	"\bpriority\x18\x02 \x01(\v2\x18.bivane.wire.v1.PriorityR\bpriority\x12,\n" +
 	"\x06source\x18\x03 \x01(\v2\x14.bivane.wire.v1.NodeR\x06source\x12%\n" +
 	"\x0efollower_count\x18\x04 \x01(\rR\rfollowerCount\x12.\n" +
-	"\aholders\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\aholders\"\xa5\x01\n" +
+	"\aholders\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\aholders\x12\x1d\n" +
+	"\n" +
+	"batch_size\x18\x06 \x01(\rR\tbatchSize\"\xa5\x01\n" +
 	"\vReservation\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.bivane.wire.v1.MemberR\amembers\x12\"\n" +
@@ -877,7 +897,7 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x05Relay\x124\n" +
 	"\tfollowers\x18\x01 \x03(\v2\x16.bivane.wire.v1.MemberR\tfollowers\x12(\n" +
 	"\x10last_omitted_seq\x18\x02 \x01(\x04R\x0elastOmittedSeq\x12,\n" +
-	"\x12max_retained_bytes\x18\x03 \x01(\x04R\x10maxRetainedBytes\"\xf2\x02\n" +
+	"\x12max_retained_bytes\x18\x03 \x01(\x04R\x10maxRetainedBytes\"\x97\x03\n" +
 	"\x0eTransferHeader\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
@@ -891,7 +911,8 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\vfirst_index\x18\t \x01(\x04R\n" +
 	"firstIndex\x12'\n" +
 	"\x0fcontrol_indexes\x18\n" +
-	" \x03(\x04R\x0econtrolIndexes\"\xa6\x04\n" +
+	" \x03(\x04R\x0econtrolIndexes\x12#\n" +
+	"\ris_background\x18\v \x01(\bR\fisBackground\"\xa6\x04\n" +
 	"\x05Chunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x16\n" +

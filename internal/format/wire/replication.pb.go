@@ -289,7 +289,9 @@ type RaftMessage struct {
 	// An election or a request cannot finish without the receiver, so its recovery goes first (I8).
 	Urgent bool `protobuf:"varint,14,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// On a pre-vote: the sender reaches too few voters to win, so no replica that can win waits for it.
-	LacksQuorum   bool `protobuf:"varint,15,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
+	LacksQuorum bool `protobuf:"varint,15,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
+	// No client waits for the group, so the receiver handles the message, and answers it, in the class of repairs.
+	IsBackground  bool `protobuf:"varint,240,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +420,13 @@ func (x *RaftMessage) GetUrgent() bool {
 func (x *RaftMessage) GetLacksQuorum() bool {
 	if x != nil {
 		return x.LacksQuorum
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
 	}
 	return false
 }
@@ -1363,7 +1372,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12)\n" +
 	"\x10is_configuration\x18\x03 \x01(\bR\x0fisConfiguration\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x83\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xa9\x03\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1381,7 +1390,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\vreject_hint\x18\f \x01(\x04R\n" +
 	"rejectHint\x12\x16\n" +
 	"\x06urgent\x18\x0e \x01(\bR\x06urgent\x12!\n" +
-	"\flacks_quorum\x18\x0f \x01(\bR\vlacksQuorum\"\xc4\x01\n" +
+	"\flacks_quorum\x18\x0f \x01(\bR\vlacksQuorum\x12$\n" +
+	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\"\xc4\x01\n" +
 	"\x06Signal\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.SignalKindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x12\n" +

@@ -109,6 +109,9 @@ func (c *cluster) runRounds() {
 	if c.config.world.Seed%closedRoundInterval == 1 && !c.hasEnded() {
 		c.runClosedRound(clients, injected)
 	}
+	if c.config.world.Seed%repairRoundInterval == 2 && !c.hasEnded() {
+		c.runRepairRound(clients, injected)
+	}
 	clients.closeClients()
 	c.checkWritable(c.documents...)
 	c.checkContents()

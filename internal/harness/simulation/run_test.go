@@ -26,7 +26,7 @@ func TestFixedSeedsHaveNoViolationAndReachEveryStep(t *testing.T) {
 		"recovery.REPLICA_STATUS_LOST", "recovery.REPLICA_STATUS_REMOVED", "recovery.pending_configuration",
 		"client.repeated_ack", "client.received_snapshot", "client.ERROR_CODE_EXPECTED_SEQ_MISMATCH",
 		"client.ERROR_CODE_DELETED", "client.ERROR_CODE_NOT_FOUND", "client.ERROR_CODE_SITE_ISOLATED", "fault.at_protocol_step",
-		"fault.clean_stop", "removal.site", "removal.drained", "removal.lost", "removal.forced",
+		"fault.clean_stop", "removal.site", "removal.drained", "removal.lost", "removal.forced", countedBatch, countedBackground,
 	}, triggerSteps...)
 	for _, entry := range slices.Concat(outages, disturbances, overloads, nodeRemovals, diskLosses) {
 		expected = append(expected, "fault."+entry.choice.name)

@@ -46,6 +46,12 @@ const (
 	stepOutcome        = "call.outcome"
 )
 
+// These are counted for the messages of closed documents' repairs and returns.
+const (
+	countedBatch      = "move.batch"
+	countedBackground = "move.background"
+)
+
 var triggerSteps = []string{
 	stepPreVote, stepVote, stepVoteResponse, stepHandover, stepAppend, stepAck, stepRejection, stepHeartbeat,
 	stepReserve, stepAddLearners, stepChunk, stepLastChunk, stepEnterJoint, stepLeaveJoint, stepRemoveLearners, stepRemoval,
@@ -58,6 +64,9 @@ func visitSteps(message *wire.Message, visit func(step string)) {
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
 		visitRaftSteps(body.Raft, visit)
+		if body.Raft.IsBackground {
+			visit(countedBackground)
+		}
 	case *wire.Message_Request:
 		visitRequestSteps(body.Request, visit)
 	case *wire.Message_Response:
@@ -68,6 +77,9 @@ func visitSteps(message *wire.Message, visit func(step string)) {
 		visit("signal." + body.Signal.Kind.String())
 	case *wire.Message_Reserve:
 		visit(stepReserve)
+		if body.Reserve.BatchSize > 1 {
+			visit(countedBatch)
+		}
 	case *wire.Message_Chunk:
 		if body.Chunk.Header == nil {
 			visit(stepChunk)

@@ -47,9 +47,9 @@ func (c *connection) unregisterConnection(cause error) {
 		m.env.Admission.Release(admission.Control, c.sent.unacknowledgedBytes)
 		c.sent.unacknowledged, c.sent.unacknowledgedBytes = nil, 0
 	}
-	if len(c.state.heldFrames) > 0 {
+	if len(c.state.heldFrames)+len(c.background.messages) > 0 {
 		// These frames were acknowledged, so the peer cannot know that they are lost.
-		c.state.heldFrames = nil
+		c.state.heldFrames, c.background.messages = nil, nil
 		p.losses.reportGap()
 	}
 }

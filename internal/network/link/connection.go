@@ -69,9 +69,10 @@ type connection struct {
 	sent     sendWindow
 	received receiveWindow
 	state    stateExchange
-	// Only a control connection uses path, and only a bulk connection uses bulk.
-	path pathMeasurements
-	bulk bulkState
+	// Only a control connection uses path and background, and only a bulk connection uses bulk.
+	path       pathMeasurements
+	background backgroundQueue
+	bulk       bulkState
 }
 
 // connectionSetup is the state of a connection before it is established or closed. Nothing in it is pending afterwards.

@@ -88,6 +88,7 @@ type process struct {
 	rejectsTLS  bool
 	pausedUntil time.Duration
 	holdsCalls  bool
+	onMessage   func()
 	lastSyncID  uint64
 
 	log                                  bytes.Buffer
@@ -281,6 +282,9 @@ func (p *process) finishSync() {
 
 func (p *process) HandleMessage(from *link.Peer, message *wire.Message) {
 	p.messages = append(p.messages, message)
+	if p.onMessage != nil {
+		p.onMessage()
+	}
 	if !p.holdsCalls {
 		from.Reply(message, message)
 	}

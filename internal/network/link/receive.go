@@ -208,6 +208,6 @@ func (c *connection) deliverFrame(frame *wire.Frame) {
 		if c.isClosed() {
 			return
 		}
-		p.deliverMessage(c, message)
+		c.receiveMessage(message)
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
+	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
@@ -17,25 +17,24 @@ const (
 	rankDelay = 20 * time.Second
 	// pollInterval is how often a visit checks whether its wait has ended.
 	pollInterval = 25 * time.Millisecond
-	// replacementTimeout is how long a draining node waits for one replacement before it asks for the next.
+	// replacementTimeout is how long a visit waits for another node to replace a replica.
 	replacementTimeout = 3 * time.Second
-	// electionCost is the CPU time of loading a closed group and electing its owner.
-	electionCost = 200 * time.Microsecond
+	// closedRepairCost is the CPU time that the election and the repair of a closed group cost its owner.
+	closedRepairCost = 150 * time.Microsecond
 )
 
 // closedSweep finds the groups that need an owner although no request asks for one.
 type closedSweep struct {
 	repairer   *Repairer
 	sweep      *catalog.Sweep
+	mover      *closedMover
 	isRetryDue bool
 }
 
 // StartPass implements catalog.SweepHandler.
 func (c *closedSweep) StartPass() {
 	c.isRetryDue = false
-	if !c.repairer.isDraining() {
-		c.sweep.Select(catalog.Selection{IncludesPlacement: c.mayNeedRepair, IncludesPending: true})
-	}
+	c.sweep.Select(catalog.Selection{IncludesPlacement: c.mayNeedRepair, IncludesPending: true})
 }
 
 func (c *closedSweep) mayNeedRepair(placement *catalog.Placement) bool {
@@ -55,32 +54,42 @@ func (c *closedSweep) EndPass() {
 
 // VisitReplica implements catalog.SweepHandler.
 func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
-	r := c.repairer
 	downDuration, rank := c.inspectMembers(key, state)
-	if r.needsResize(key, state.Record.Configuration) {
-		// The replicas start in order of rank, as for a voter that has just been declared lost.
-		downDuration = max(downDuration, timeouts.ClosedRepair+r.Env.Clock.Now()-r.target.changedAt)
-	}
-	c.isRetryDue = c.isRetryDue || downDuration > 0 || catalog.HasPendingWork(state) || r.isDraining() ||
-		r.differsFromTarget(key, state.Record.Configuration)
-	switch {
-	case !location.HasQuorum(state.Record.Configuration, r.isReachable):
-		done()
-	case r.isDraining():
-		r.Env.Admission.Defer(admission.Repair, departureCost, func() {
-			c.requestReplacement(key, state)
-			deadline := r.Env.Clock.Now() + replacementTimeout
-			c.waitUntil(func() bool { return r.Engine.Catalog().FindState(key) == nil || r.Env.Clock.Now() >= deadline }, done)
-		})
-	case rank > 0 && !catalog.HasPendingWork(state) && r.Links.GetPeer(location.Owner(state.Record)).IsBusy():
-		done()
-	case catalog.HasPendingWork(state) || downDuration >= timeouts.ClosedRepair+time.Duration(rank)*rankDelay:
-		r.Env.Admission.Defer(admission.Repair, electionCost, func() {
-			c.electOwner(key, func() { c.awaitRepair(key, state.Record.Configuration.Index, done) })
-		})
-	default:
+	c.isRetryDue = c.isRetryDue || downDuration > 0 || catalog.HasPendingWork(state) || c.repairer.differsFromTarget(key, state.Record.Configuration)
+	if c.needsOwner(state, downDuration, rank) {
+		c.mover.addGroup(key, done)
+	} else {
 		done()
 	}
+}
+
+// needsOwner takes the results of inspectMembers.
+func (c *closedSweep) needsOwner(state *wire.ReplicaState, downDuration time.Duration, rank int) bool {
+	r := c.repairer
+	isRanked := downDuration >= timeouts.ClosedRepair+time.Duration(rank)*rankDelay &&
+		(rank == 0 || !r.Links.GetPeer(location.Owner(state.Record)).IsBusy())
+	// The drainSweep has the groups of a draining node repaired.
+	return (isRanked || catalog.HasPendingWork(state)) && !r.isDraining() && location.HasQuorum(state.Record.Configuration, r.isReachable)
+}
+
+// isDue implements closedHandler.
+func (c *closedSweep) isDue(key string, state *wire.ReplicaState) bool {
+	downDuration, rank := c.inspectMembers(key, state)
+	return c.needsOwner(state, downDuration, rank)
+}
+
+// startMove implements closedHandler.
+func (c *closedSweep) startMove(replica *replication.Replica, done func()) {
+	if replica.IsOwner() {
+		c.repairer.startRepair(replica, done)
+		return
+	}
+	// The sweep would otherwise wake groups faster than their owners repair them.
+	r, key, index := c.repairer, replica.Key(), replica.Configuration().Index
+	r.awaitReplacement(func() bool {
+		replica := r.Engine.Find(key)
+		return replica == nil || replica.IsOwner() || replica.Configuration().Index != index
+	}, done)
 }
 
 func (r *Repairer) isReachable(member *wire.Member) bool { return !r.isUnreachable(member.Node) }
@@ -109,45 +118,23 @@ func (c *closedSweep) inspectMembers(key string, state *wire.ReplicaState) (down
 		// The key rotates the ranks, so that the remaining replicas share the lost owner's groups.
 		rank = int((location.Position(key) + uint64(rank)) % uint64(availableCount+1))
 	}
+	if r := c.repairer; r.needsResize(key, state.Record.Configuration) {
+		// The replicas start in order of rank, as for a voter that has just been declared lost.
+		downDuration = max(downDuration, timeouts.ClosedRepair+r.Env.Clock.Now()-r.target.changedAt)
+	}
 	return downDuration, rank
 }
 
-func (c *closedSweep) electOwner(key string, done func()) {
-	if replica := c.repairer.Engine.Load(key); replica != nil {
-		// An owner that is already in place learns here that failure domains have been added.
-		c.repairer.HandleOwnerChange(replica)
-		replica.AwaitOwner(done)
-	} else {
-		done()
-	}
-}
-
-// awaitRepair calls done when this node has capacity for more repairs. If another node owns the group, it also
-// waits for the repair to start there, because the sweep would otherwise wake groups faster than that node repairs them.
-func (c *closedSweep) awaitRepair(key string, configurationIndex uint64, done func()) {
-	r := c.repairer
+// awaitReplacement calls done once isReplaced holds, or after replacementTimeout.
+func (r *Repairer) awaitReplacement(isReplaced func() bool, done func()) {
 	deadline := r.Env.Clock.Now() + replacementTimeout
-	c.waitUntil(func() bool {
-		replica := r.Engine.Find(key)
-		isWaitingForOwner := replica != nil && !replica.IsOwner() && replica.Configuration().Index == configurationIndex
-		return r.queue.countWaiting(jobRepair) < maxRepairCount && (!isWaitingForOwner || r.Env.Clock.Now() >= deadline)
-	}, done)
-}
-
-// waitUntil keeps the sweep from loading groups faster than they are repaired.
-func (c *closedSweep) waitUntil(condition func() bool, done func()) {
-	if condition() {
-		done()
-		return
+	var poll func()
+	poll = func() {
+		if isReplaced() || r.Env.Clock.Now() >= deadline {
+			done()
+		} else {
+			r.Env.Clock.AfterFunc(pollInterval, poll)
+		}
 	}
-	c.repairer.Env.Clock.AfterFunc(pollInterval, func() { c.waitUntil(condition, done) })
-}
-
-func (c *closedSweep) requestReplacement(key string, state *wire.ReplicaState) {
-	owner := location.FindMember(state.Record.Configuration, state.Record.OwnerId)
-	if owner.ReplicaId != state.ReplicaId && location.IsVoter(owner) && c.repairer.isReachable(owner) {
-		c.repairer.Engine.SendSignal(key, state, owner, wire.SignalKind_SIGNAL_KIND_DRAINING)
-	} else {
-		c.electOwner(key, func() {})
-	}
+	poll()
 }

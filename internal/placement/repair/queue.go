@@ -14,8 +14,6 @@ const (
 	jobRepair jobKind = iota
 	// jobRelocation moves this node's replica to another node of its site.
 	jobRelocation
-	// jobReturn moves a closed document back to its home sites.
-	jobReturn
 	jobKindCount
 )
 
@@ -31,7 +29,6 @@ type jobLimits struct {
 var limitsByKind = [jobKindCount]jobLimits{
 	jobRepair:     {admission.Repair, repairCost, startBatchSize, maxActiveCount},
 	jobRelocation: {admission.Background, departureCost, 1, maxRelocationCount},
-	jobReturn:     {admission.Move, departureCost, 1, maxReturnCount},
 }
 
 // scheduler is the part of admission.Controller that a queue uses.
@@ -63,14 +60,10 @@ func (q *queue) countActive(kind jobKind) int { return q.kinds[kind].activeCount
 // takeSlot counts an active job until the first call of release.
 func (q *queue) takeSlot(kind jobKind) (release func()) {
 	q.kinds[kind].activeCount++
-	isHeld := true
-	return func() {
-		if isHeld {
-			isHeld = false
-			q.kinds[kind].activeCount--
-			q.startBatch(kind)
-		}
-	}
+	return runOnce(func() {
+		q.kinds[kind].activeCount--
+		q.startBatch(kind)
+	})
 }
 
 func (q *queue) startBatch(kind jobKind) {

@@ -110,7 +110,7 @@ func (r *Repairer) RelocateReplica(replica *replication.Replica, request *wire.R
 		reply(&wire.Response{})
 	case source.Node.FailureDomain != request.Destination.GetFailureDomain():
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "destination is not in failure domain %q", source.Node.FailureDomain))
-	case r.queue.countWaiting(jobRepair) > 0 || r.needsRepair(replica):
+	case r.hasWaitingRepairs() || r.needsRepair(replica):
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_MOVE_REFUSED, "node %q has repairs to finish first", r.Env.Self.Name))
 	default:
 		var voters []*wire.Node

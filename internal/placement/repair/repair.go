@@ -29,7 +29,7 @@ import (
 
 const (
 	reviewInterval = time.Second
-	// maxRepairCount bounds the groups that a sweep has woken for a repair which has not started.
+	// maxRepairCount bounds the unfinished visits of a sweep that asks other nodes about each group.
 	maxRepairCount = 128
 	// maxActiveCount bounds the repairs that a node drives at a time, each of which takes about six round trips.
 	maxActiveCount = 512
@@ -69,13 +69,14 @@ type Repairer struct {
 	Dependencies
 	reviewTimer *host.Timer
 	queue       queue
-	// isQueued has the owned groups whose repair waits in queue.
+	// isQueued has the groups whose repair waits in queue, and those for which a closedMover is finding an owner.
 	isQueued map[*replication.Replica]bool
 	// isReviewing is set while reviewOwned has batches left.
 	isReviewing bool
 	// completedCount is the number of repairs that have succeeded.
 	completedCount uint64
 	closed         closedSweep
+	drain          drainSweep
 	shards         shardKeeper
 	census         censusSweep
 	obsolete       obsoleteSweep
@@ -89,8 +90,10 @@ type Repairer struct {
 func New(dependencies Dependencies) *Repairer {
 	r := &Repairer{Dependencies: dependencies, queue: queue{scheduler: dependencies.Env.Admission}, isQueued: map[*replication.Replica]bool{}}
 	r.reviewTimer = r.Env.Clock.NewTimer(r.reviewOwned)
-	r.closed = closedSweep{repairer: r}
-	r.closed.sweep = r.Engine.Catalog().NewSweep(maxRepairCount, &r.closed)
+	r.closed = closedSweep{repairer: r, mover: &closedMover{repairer: r, handler: &r.closed, class: admission.Repair, cost: closedRepairCost}}
+	r.closed.sweep = r.Engine.Catalog().NewSweep(maxClosedMoveCount, &r.closed)
+	r.drain = drainSweep{repairer: r}
+	r.drain.sweep = r.Engine.Catalog().NewSweep(maxRepairCount, &r.drain)
 	r.census = censusSweep{repairer: r}
 	r.census.sweep = r.Engine.Catalog().NewSweep(1, &r.census)
 	r.shards = shardKeeper{repairer: r}
@@ -99,8 +102,8 @@ func New(dependencies Dependencies) *Repairer {
 	r.obsolete.sweep = r.Engine.Catalog().NewSweep(maxRepairCount, &r.obsolete)
 	r.rebalancer = rebalancer{repairer: r, changedAt: map[*link.Peer]time.Duration{}}
 	r.rebalancer.sweep = r.Engine.Catalog().NewSweep(maxRelocationCount, &r.rebalancer)
-	r.returns = returnSweep{repairer: r}
-	r.returns.sweep = r.Engine.Catalog().NewSweep(maxReturnCount, &r.returns)
+	r.returns = returnSweep{repairer: r, mover: &closedMover{repairer: r, handler: &r.returns, class: admission.Move, cost: returnCost}}
+	r.returns.sweep = r.Engine.Catalog().NewSweep(maxClosedMoveCount, &r.returns)
 	r.returns.sites = siteMonitor{repairer: r, sweep: r.returns.sweep, timer: r.Env.Clock.NewTimer(r.returns.sites.pollSites)}
 	r.returns.sweep.RequestPass(timeouts.Recovery)
 	r.copies = copyReviewer{repairer: r, timer: r.Env.Clock.AfterFunc(firstCopyReviewDelay, r.copies.reviewBatch)}
@@ -131,6 +134,9 @@ func (r *Repairer) HandleMembershipChange() {
 	r.obsolete.sweep.RequestPass(obsoleteCheckDelay)
 	r.closed.sweep.RequestUrgentPass(reviewInterval)
 	r.shards.timer.RunWithin(shardReviewDelay)
+	if r.isDraining() {
+		r.drain.sweep.RequestUrgentPass(reviewInterval)
+	}
 }
 
 // HandleTopologyChange reviews the home shards and the site's ranges, and starts to empty this node if it is draining.
@@ -173,7 +179,7 @@ func (r *Repairer) reviewReplicas(replicas []*replication.Replica) {
 // HandleOwnerChange queues the repair of an owned group that needs one.
 func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 	switch {
-	case r.isQueued[replica] || !replica.IsOwner():
+	case !replica.IsOwner() || r.Migrator.IsRepairing(replica) || r.isQueued[replica]:
 	case !r.needsRepair(replica):
 		if configuration := replica.Configuration(); r.differsFromTarget(replica.Key(), configuration) && !location.IsMoving(configuration) {
 			// The sweep repeats until enough failure domains can take the voters.
@@ -186,20 +192,23 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 		// A queued group stays in memory, and other nodes can wake closed ones faster than this one repairs them.
 		r.closed.sweep.RequestPass(sweepRetryDelay)
 	default:
-		r.isQueued[replica] = true
-		replica.Pin()
-		r.queue.pushJob(jobRepair, func() { r.startQueued(replica) })
+		r.holdReplica(replica)
+		r.queue.pushJob(jobRepair, func() {
+			r.releaseReplica(replica)
+			r.startRepair(replica, r.queue.takeSlot(jobRepair))
+		})
 	}
 }
 
-func (r *Repairer) startQueued(replica *replication.Replica) {
+// holdReplica keeps replica loaded, and out of the queue, until releaseReplica.
+func (r *Repairer) holdReplica(replica *replication.Replica) {
+	r.isQueued[replica] = true
+	replica.Pin()
+}
+
+func (r *Repairer) releaseReplica(replica *replication.Replica) {
 	delete(r.isQueued, replica)
 	replica.Unpin()
-	if r.shouldPreemptMove(replica) {
-		r.preemptMove(replica)
-	} else {
-		r.startRepair(replica)
-	}
 }
 
 // shouldPreemptMove reports whether a slow move delays a possible replacement of a failed voter.
@@ -216,30 +225,35 @@ func (r *Repairer) removesHealthyVoter(replica *replication.Replica) bool {
 	})
 }
 
-// preemptMove holds one of the maxActiveCount slots until the repair can start.
-func (r *Repairer) preemptMove(replica *replication.Replica) {
-	releaseSlot := r.queue.takeSlot(jobRepair)
-	r.Migrator.ReplaceMoveByRepair(replica, r.chooseVoters(replica), func() {
-		r.startRepair(replica)
-		releaseSlot()
-	})
-}
-
-func (r *Repairer) startRepair(replica *replication.Replica) {
-	if !r.Migrator.CanMove(replica) || !r.needsRepair(replica) {
-		r.HandleOwnerChange(replica)
-	} else if voters := r.chooseVoters(replica); voters != nil {
-		r.moveTo(replica, migration.Plan{
-			Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
-			Configure: r.recordDisplacement(replica),
-		})
+// startRepair repairs the group of replica if that still needs it. It calls releaseSlot once or more.
+func (r *Repairer) startRepair(replica *replication.Replica, releaseSlot func()) {
+	if r.shouldPreemptMove(replica) {
+		r.Migrator.ReplaceMoveByRepair(replica, r.chooseVoters(replica), func() { r.replaceMembers(replica, releaseSlot) })
+	} else {
+		r.replaceMembers(replica, releaseSlot)
 	}
 }
 
-func (r *Repairer) moveTo(replica *replication.Replica, plan migration.Plan) {
-	releaseSlot := r.queue.takeSlot(jobRepair)
+func (r *Repairer) replaceMembers(replica *replication.Replica, releaseSlot func()) {
+	if !r.Migrator.CanMove(replica) || !r.needsRepair(replica) {
+		releaseSlot()
+		r.HandleOwnerChange(replica)
+	} else if voters := r.chooseVoters(replica); voters == nil {
+		releaseSlot()
+	} else {
+		r.moveTo(replica, migration.Plan{
+			Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
+			Configure: r.recordDisplacement(replica),
+		}, releaseSlot)
+	}
+}
+
+func (r *Repairer) moveTo(replica *replication.Replica, plan migration.Plan, releaseSlot func()) {
 	// A home shard that is out of reach must not delay the repairs of other shards' documents.
 	plan.OnRegistrationWait = releaseSlot
+	if replica.IsBackground() {
+		plan.OnRegistrationWait = func() { r.Env.Clock.AfterFunc(registrationTimeout, releaseSlot) }
+	}
 	r.Migrator.Move(replica, plan, func(err error) {
 		releaseSlot()
 		if err != nil {
@@ -248,4 +262,9 @@ func (r *Repairer) moveTo(replica *replication.Replica, plan migration.Plan) {
 			r.completedCount++
 		}
 	})
+}
+
+// hasWaitingRepairs reports whether moves that only tidy up should wait.
+func (r *Repairer) hasWaitingRepairs() bool {
+	return r.queue.countWaiting(jobRepair) > 0 || r.closed.mover.waitingCount > 0
 }

@@ -2,15 +2,17 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/migration"
+	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// maxReturnCount bounds the returns that a node starts before earlier ones have ended.
-const maxReturnCount = 64
+// returnCost is the CPU time that a return costs the owner that hands the document over.
+const returnCost = 250 * time.Microsecond
 
 // returnSweep moves closed documents back to their home sites. Without it, every outage would push them
 // further toward the central sites. The last owner decides, because a home site may return without its disks.
@@ -19,6 +21,7 @@ type returnSweep struct {
 	repairer *Repairer
 	sweep    *catalog.Sweep
 	sites    siteMonitor
+	mover    *closedMover
 }
 
 // StartPass implements catalog.SweepHandler.
@@ -41,23 +44,27 @@ func (s *returnSweep) handleUnload(key string, state *wire.ReplicaState) {
 
 // VisitReplica implements catalog.SweepHandler.
 func (s *returnSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
-	r := s.repairer
-	if replica := r.Engine.Find(key); replica != nil && replica.IsOpen() || s.prepareReturn(key, state) == nil {
+	if s.isDue(key, state) {
+		s.mover.addGroup(key, done)
+	} else {
 		done()
-		return
 	}
-	r.queue.pushJob(jobReturn, func() {
-		releaseSlot := r.queue.takeSlot(jobReturn)
-		r.closed.electOwner(key, func() {
-			s.startReturn(key, func() {
-				releaseSlot()
-				done()
-			})
-		})
-	})
 }
 
-func (s *returnSweep) startReturn(key string, done func()) {
+// isDue implements closedHandler.
+func (s *returnSweep) isDue(key string, state *wire.ReplicaState) bool {
+	r := s.repairer
+	if replica := r.Engine.Find(key); replica != nil && replica.IsOpen() || s.prepareReturn(key, state) == nil {
+		return false
+	}
+	if r.hasWaitingRepairs() {
+		s.sweep.RequestPass(rebalanceDelay)
+	}
+	return !r.hasWaitingRepairs()
+}
+
+// startMove implements closedHandler.
+func (s *returnSweep) startMove(replica *replication.Replica, done func()) {
 	r := s.repairer
 	finish := func(err error) {
 		if err != nil {
@@ -65,10 +72,10 @@ func (s *returnSweep) startReturn(key string, done func()) {
 		}
 		done()
 	}
-	replica := r.Engine.Find(key)
-	if replica == nil || !r.Migrator.CanMove(replica) || r.queue.countWaiting(jobRepair) > 0 || r.needsRepair(replica) {
+	if !r.Migrator.CanMove(replica) || r.needsRepair(replica) {
+		r.HandleOwnerChange(replica)
 		finish(migration.ErrBusy)
-	} else if voters := s.prepareReturn(key, r.Engine.Catalog().FindState(key)); voters == nil {
+	} else if voters := s.prepareReturn(replica.Key(), r.Engine.Catalog().FindState(replica.Key())); voters == nil {
 		done()
 	} else {
 		r.Migrator.Move(replica, migration.Plan{Voters: voters, Configure: r.recordDisplacement(replica)}, finish)

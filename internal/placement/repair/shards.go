@@ -78,7 +78,7 @@ func (k *shardKeeper) moveToSuccessors(replica *replication.Replica, successors 
 	}
 	isHealthy := !slices.ContainsFunc(members, func(member *wire.Member) bool { return !r.Links.GetPeer(member.Node).IsAvailable() })
 	if isHealthy && len(expected) >= len(members) && r.Migrator.CanMove(replica) && r.queue.countActive(jobRepair) < maxRepairCount {
-		r.moveTo(replica, migration.Plan{Voters: expected})
+		r.moveTo(replica, migration.Plan{Voters: expected}, r.queue.takeSlot(jobRepair))
 	}
 	return false
 }
