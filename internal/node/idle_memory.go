@@ -37,10 +37,15 @@ func (r *idleMemoryReleaser) releaseIfIdle(store *storage.Store) {
 	residentBytes := samples[1].Value.Uint64() - samples[2].Value.Uint64()
 	r.allocatedBytes += intervalBytes
 	if r.syncCount.Swap(0) > maxIdleSyncCount || intervalBytes > maxIdleAllocationBytes {
+		if r.idleIntervalCount > 0 {
+			adviseHugePages(true)
+		}
 		r.idleIntervalCount = 0
 		return
 	}
-	r.idleIntervalCount++
+	if r.idleIntervalCount++; r.idleIntervalCount == 1 {
+		adviseHugePages(false)
+	}
 	if bits.OnesCount(r.idleIntervalCount) == 1 && residentBytes > minReleaseBytes {
 		store.ReleaseCache()
 		debug.FreeOSMemory()

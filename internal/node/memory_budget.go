@@ -35,6 +35,8 @@ func startMemoryBudget(controller *admission.Controller, runtimeBytes int) *memo
 		debug.SetGCPercent(garbagePercent)
 	}
 	b := &memoryBudget{admission: controller, runtimeBytes: min(runtimeBytes, int(debug.SetMemoryLimit(-1)))}
+	reserveHeap(b.runtimeBytes)
+	adviseHugePages(true)
 	b.handleCollection()
 	return b
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package node
+
+func reserveHeap(int) {}
+
+func adviseHugePages(bool) {}
