@@ -42,12 +42,13 @@ type confirmer struct {
 type reader struct {
 	request   *wire.Request
 	arrivedAt time.Duration
-	// done receives a response of its own, with all the content that request needs or with none.
-	done func(*wire.Response)
+	// done receives a response of its own. If isComplete, that has all the content that request needs, and no other reader
+	// shares the event. Otherwise it has no content.
+	done func(response *wire.Response, isComplete bool)
 }
 
 // confirmRead gets the linearizable state of the document for request. The caller holds d until done.
-func (d *document) confirmRead(request *wire.Request, upstream Upstream, done func(*wire.Response)) {
+func (d *document) confirmRead(request *wire.Request, upstream Upstream, done func(response *wire.Response, isComplete bool)) {
 	read, clock := request.GetRead(), d.cache.env.Clock
 	id := confirmerID{d.key, upstream, request.HistoryId, read.Create, read.GetFlags(), read.Backup}
 	c := d.cache.confirmers[id]
@@ -81,9 +82,10 @@ func (c *confirmer) sendRequest() {
 		if response.Error == nil {
 			d.setVersion(getVersion(response))
 			requested.remaining = getConfirmedSpan(request.GetRead(), response)
-			if len(readers) == 1 && getConfirmedSpan(readers[0].request.GetRead(), response).isSmallPage(response.Page, response.Fragment) {
+			needed := getConfirmedSpan(readers[0].request.GetRead(), response)
+			if len(readers) == 1 && (needed.isEmpty() && !hasContent(response.Page) || needed.isSmallPage(response.Page, response.Fragment)) {
 				requested.finish(nil)
-				readers[0].done(response)
+				readers[0].done(response, true)
 				return
 			}
 		}
@@ -98,10 +100,10 @@ func answerReaders(readers []reader, response *wire.Response) {
 		page.Snapshot, page.Edits = nil, nil
 	}
 	for _, answered := range readers[:len(readers)-1] {
-		answered.done(response.CloneVT())
+		answered.done(response.CloneVT(), false)
 		response.Created = false
 	}
-	readers[len(readers)-1].done(response)
+	readers[len(readers)-1].done(response, false)
 }
 
 // mergeRequests returns one request for readers. It has the latest of their deadlines, and asks for the

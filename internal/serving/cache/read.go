@@ -45,8 +45,8 @@ func (c *Cache) startRead(key string, request *wire.Request, upstream Upstream, 
 
 func (d *document) attemptRead(request *wire.Request, upstream Upstream, size PageSize, demand *Demand, attemptCount int, done func(*wire.Response)) {
 	receivedAt := d.cache.env.Clock.Now() - request.GetElapsed()
-	d.confirmRead(request, upstream, func(response *wire.Response) {
-		if response.Error != nil || hasContent(response.Page) {
+	d.confirmRead(request, upstream, func(response *wire.Response, isComplete bool) {
+		if response.Error != nil || isComplete {
 			done(response)
 			return
 		}

@@ -17,15 +17,15 @@ const (
 // ServeGateway answers the read of a gateway of this site. upstream confirms it.
 func (c *Cache) ServeGateway(gateway *link.Peer, key string, request *wire.Request, upstream Upstream, reply func(*wire.Response)) {
 	d, read := c.acquireDocument(key), request.GetRead()
-	respond := func(response *wire.Response) {
-		if response.Error == nil && !hasContent(response.Page) {
+	respond := func(response *wire.Response, isComplete bool) {
+		if response.Error == nil && !isComplete {
 			d.addContent(response, d.newStream(gateway, read, response, wire.Tier_TIER_SITE), inlineBytes)
 		}
 		reply(response)
 		d.release()
 	}
 	if read.KnownSeq != 0 {
-		respond(&wire.Response{})
+		respond(&wire.Response{}, false)
 	} else {
 		d.confirmRead(request, upstream, respond)
 	}

@@ -63,7 +63,10 @@ func (r *Router) openRoute(key string, token []byte) *route {
 		opened.record = location.Newest(r.omitUnregistered(replica.Record()), opened.record)
 	} else if opened.record == nil {
 		opened.record = r.findRecord(key)
-		r.cache.addRoute(key, opened.record)
+		// The record of the node's own replica would only displace one that is costly to find again.
+		if location.IsShardKey(key) || opened.record != r.engine.Catalog().FindState(key).GetRecord() {
+			r.cache.addRoute(key, opened.record)
+		}
 	}
 	opened.expiryTimer = r.env.Clock.NewTimer(opened.expireRequests)
 	opened.retryTimer = r.env.Clock.NewTimer(opened.sendRequests)
