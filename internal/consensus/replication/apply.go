@@ -93,6 +93,7 @@ func (a *applier) adoptConfiguration() {
 	if !r.Configuration().Deleted || r.historyID == 0 {
 		r.historyID, r.generation = location.GetHistoryID(r.Configuration()), r.Configuration().Generation
 	}
+	r.isActiveVoter = !r.Configuration().Deleted && r.core.IsVoter()
 	r.isInService = !r.Configuration().Deleted && r.endpoints.countOldVoters() > 1
 }
 
@@ -101,8 +102,12 @@ func (a *applier) updateOwner() {
 	r := a.replica
 	// Every reader of a record relies on its owner being a member.
 	if r.Record().Epoch < r.Term() && r.log.Applied().Term == r.Term() && location.FindMember(r.Configuration(), r.core.LeaderID()) != nil {
+		// A stored record that names the right owner can wait for the checkpoint of the tail.
+		isDeferrable := r.state.HasTail && r.Record().OwnerId == r.core.LeaderID()
 		a.setRecord(&wire.Record{Epoch: r.Term(), OwnerId: r.core.LeaderID(), Configuration: r.Configuration()})
-		r.saveState()
+		if !isDeferrable {
+			r.saveState()
+		}
 	}
 }
 

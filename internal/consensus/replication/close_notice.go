@@ -1,12 +1,15 @@
 package replication
 
 import (
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/raft"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // A leader that closes its group sends each member one signal, which gets no answer. It carries the last commit, which no
 // later append would, so the follower applies its tail and closes too. A follower that misses it closes at followerIdleTimeout.
+// Most open documents are idle, so an owner that stays open for its subscribers lets its followers close in the same way.
 
 func (s *signaler) announceClose() {
 	r := s.replica
@@ -15,9 +18,28 @@ func (s *signaler) announceClose() {
 		s.broadcastSignal(wire.SignalKind_SIGNAL_KIND_NOT_LEADING)
 		return
 	}
+	s.broadcastCommit(wire.SignalKind_SIGNAL_KIND_CLOSED)
+}
+
+// releaseFollowers sends an idle owner's last commit once, and reports whether it did.
+func (r *Replica) releaseFollowers() bool {
+	if r.leadership == nil || r.engine.getTime()-r.lastUsedAt < ownerIdleTimeout || r.isMonitored || r.leadership.releasedIndex == r.log.Last().Index {
+		return false
+	}
+	// The followers of a home shard answer lookups.
+	if !r.IsOwner() || !r.engine.env.ClusterVersion.IsFinalized() || location.IsShardKey(r.key) || catalog.HasOwnerDuties(r.state) {
+		return false
+	}
+	r.leadership.releasedIndex = r.log.Last().Index
+	r.signaler.broadcastCommit(wire.SignalKind_SIGNAL_KIND_IDLE)
+	return true
+}
+
+func (s *signaler) broadcastCommit(kind wire.SignalKind) {
+	r := s.replica
 	for index := range r.endpoints {
 		if recipient := &r.endpoints[index]; recipient.replicaID != r.ID() && recipient.isReachable() {
-			notice := newSignal(r.key, r.state, recipient.replicaID, wire.SignalKind_SIGNAL_KIND_CLOSED)
+			notice := newSignal(r.key, r.state, recipient.replicaID, kind)
 			notice.GetSignal().CommitTerm, notice.GetSignal().Commit = r.log.Applied().Term, r.log.Applied().Index
 			recipient.flushSpareAppends()
 			recipient.peer.Send(notice)
@@ -43,7 +65,9 @@ func (s *signaler) handleClose(notice *wire.Signal) {
 		return
 	}
 	wasFollowing := notice.Term == r.Term() && notice.From == r.core.LeaderID()
-	s.handleDenial(notice)
+	if notice.Kind == wire.SignalKind_SIGNAL_KIND_CLOSED {
+		s.handleDenial(notice)
+	}
 	if wasFollowing && !r.isUnloaded && r.leadership == nil && !r.isInUse() {
 		r.closeIdle()
 	}

@@ -13,7 +13,7 @@ const (
 	unloadInterval = 2 * time.Second
 	// These keep a mass close from delaying the edits of other documents.
 	maxIdleChecksPerTurn = 2048
-	idleChecksPerUnload  = 128
+	idleChecksPerUnload  = 48
 	unloadPause          = 3 * time.Millisecond
 	// ownerIdleTimeout applies to an owner that has served a request.
 	ownerIdleTimeout = 20 * time.Second
@@ -57,6 +57,8 @@ func (e *Engine) unloadIdleReplicas() {
 		if replica := e.loaded[e.unloadCursor]; replica.isIdle(isMemoryShort) && (isMemoryShort || replica.prepareClose()) {
 			replica.closeIdle()
 			budget -= idleChecksPerUnload
+		} else if replica.releaseFollowers() {
+			budget -= idleChecksPerUnload
 		}
 	}
 	if e.unloadCursor > 0 {
@@ -74,9 +76,9 @@ func (r *Replica) isIdle(isMemoryShort bool) bool {
 	case idleDuration < minimumIdleTimeout || r.isInUse():
 		return false
 	case r.leadership != nil:
-		return !r.isMonitored && !catalog.HasOwnerDuties(r.state) && (!r.hasServed || isMemoryShort || idleDuration >= ownerIdleTimeout)
+		return !r.isMonitored && (!r.hasServed || isMemoryShort || idleDuration >= ownerIdleTimeout) && !catalog.HasOwnerDuties(r.state)
 	default:
-		return r.core.LeaderID() == 0 || !r.core.IsVoter() || r.Configuration().Deleted || idleDuration >= followerIdleTimeout
+		return r.core.LeaderID() == 0 || !r.isActiveVoter || idleDuration >= followerIdleTimeout
 	}
 }
 

@@ -30,6 +30,8 @@ type leadership struct {
 	// configurationDone is not nil from the proposal of the entry at configurationIndex until it has been called.
 	configurationDone  func(isApplied bool)
 	configurationIndex uint64
+	// releasedIndex is the end of the log at the last releaseFollowers, or at the resumption of the term.
+	releasedIndex uint64
 	// hasChanged is set from markChanged until the end of the turn.
 	hasChanged bool
 	// pressuredWriteAt is the time of a recent AdmitWrite, or 0 if there was none.

@@ -29,7 +29,9 @@ type Replica struct {
 	// isDamaged is set from a failed TryRead until the quarantine, in the same turn.
 	isDamaged bool
 	// These are derived from the configuration, whose read would cost each edit several cache misses.
-	isInService           bool
+	isInService bool
+	// isActiveVoter is set if the replica votes and the group is not deleted.
+	isActiveVoter         bool
 	historyID, generation uint64
 
 	sender    sender

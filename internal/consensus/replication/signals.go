@@ -19,7 +19,7 @@ func (e *Engine) HandleSignal(from *link.Peer, key string, signal *wire.Signal) 
 		}
 	default:
 		replica := e.replicas[key]
-		if replica == nil && signal.Kind == wire.SignalKind_SIGNAL_KIND_CLOSED {
+		if replica == nil && (signal.Kind == wire.SignalKind_SIGNAL_KIND_CLOSED || signal.Kind == wire.SignalKind_SIGNAL_KIND_IDLE) {
 			replica = e.loadIfUnapplied(key, signal)
 		}
 		if replica == nil || replica.ID() != signal.To || replica.Configuration().GroupId != signal.GroupId {
@@ -134,7 +134,7 @@ func (s *signaler) handleNotice(sender *endpoint, signal *wire.Signal) {
 		r.votes.handleLeaderAlive()
 	case wire.SignalKind_SIGNAL_KIND_NOT_LEADING:
 		s.handleDenial(signal)
-	case wire.SignalKind_SIGNAL_KIND_CLOSED:
+	case wire.SignalKind_SIGNAL_KIND_CLOSED, wire.SignalKind_SIGNAL_KIND_IDLE:
 		s.handleClose(signal)
 	case wire.SignalKind_SIGNAL_KIND_ABSENT, wire.SignalKind_SIGNAL_KIND_QUARANTINED:
 		s.handleAbsence(sender, signal.Kind)

@@ -89,9 +89,10 @@ func (r *Replica) storeChanges(outbox *raft.Outbox) {
 		r.getLogStore().writeEntries(outbox.Entries, outbox.PreviousLastIndex, r.engine.encodeBuffer[:])
 		// A log with two configurations must be stored with the first one committed.
 		mustSaveState = mustSaveState || !r.state.HasTail || slices.ContainsFunc(outbox.Entries, (*wire.Entry).GetIsConfiguration)
-		r.state.HasTail = true
 	}
 	if mustSaveState {
+		// An entry follows a vote, and then needs no second write.
+		r.state.HasTail = true
 		r.saveState()
 	}
 }

@@ -54,10 +54,10 @@ type Values struct {
 
 func (v Values) makeKey(name string) []byte { return append(v.id.makeKey(valueSection), name...) }
 
-// Get returns the value of name.
+// Get returns the value of name, which the caller must not change.
 func (v Values) Get(name string) ([]byte, bool) {
 	if name == SummaryName && v.replica != nil && len(v.replica.state.Summary) > 0 {
-		return slices.Clone(v.replica.state.Summary), true
+		return v.replica.state.Summary, true
 	}
 	value, found := v.store.Get(v.makeKey(name))
 	v.updateSummary(name, value)

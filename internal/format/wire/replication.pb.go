@@ -42,6 +42,8 @@ const (
 	SignalKind_SIGNAL_KIND_QUARANTINED SignalKind = 16
 	// The sender has stopped leading term because the group is idle. It needs cluster version 5.
 	SignalKind_SIGNAL_KIND_CLOSED SignalKind = 220
+	// SIGNAL_KIND_CLOSED from an owner that keeps leading, because its idle document has subscribers.
+	SignalKind_SIGNAL_KIND_IDLE SignalKind = 221
 )
 
 // Enum value maps for SignalKind.
@@ -56,6 +58,7 @@ var (
 		6:   "SIGNAL_KIND_DRAINING",
 		16:  "SIGNAL_KIND_QUARANTINED",
 		220: "SIGNAL_KIND_CLOSED",
+		221: "SIGNAL_KIND_IDLE",
 	}
 	SignalKind_value = map[string]int32{
 		"SIGNAL_KIND_UNSPECIFIED":  0,
@@ -67,6 +70,7 @@ var (
 		"SIGNAL_KIND_DRAINING":     6,
 		"SIGNAL_KIND_QUARANTINED":  16,
 		"SIGNAL_KIND_CLOSED":       220,
+		"SIGNAL_KIND_IDLE":         221,
 	}
 )
 
@@ -439,7 +443,7 @@ type Signal struct {
 	From    uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	To      uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
 	Term    uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	// The position of the sender's applied configuration, or in SIGNAL_KIND_CLOSED that of its last applied entry.
+	// The position of the sender's applied configuration, or in SIGNAL_KIND_CLOSED and SIGNAL_KIND_IDLE that of its last applied entry.
 	Commit        uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
 	CommitTerm    uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1468,7 +1472,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"shardIndex\"|\n" +
 	"\vReportBatch\x120\n" +
 	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports\x12;\n" +
-	"\amatches\x18\xc8\x01 \x03(\x0e2 .bivane.wire.v1.FingerprintMatchR\amatches*\x80\x02\n" +
+	"\amatches\x18\xc8\x01 \x03(\x0e2 .bivane.wire.v1.FingerprintMatchR\amatches*\x97\x02\n" +
 	"\n" +
 	"SignalKind\x12\x1b\n" +
 	"\x17SIGNAL_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -1479,7 +1483,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x12SIGNAL_KIND_ABSENT\x10\x05\x12\x18\n" +
 	"\x14SIGNAL_KIND_DRAINING\x10\x06\x12\x1b\n" +
 	"\x17SIGNAL_KIND_QUARANTINED\x10\x10\x12\x17\n" +
-	"\x12SIGNAL_KIND_CLOSED\x10\xdc\x01*`\n" +
+	"\x12SIGNAL_KIND_CLOSED\x10\xdc\x01\x12\x15\n" +
+	"\x10SIGNAL_KIND_IDLE\x10\xdd\x01*`\n" +
 	"\rReplicaStatus\x12\x1a\n" +
 	"\x16REPLICA_STATUS_PRESENT\x10\x00\x12\x1a\n" +
 	"\x16REPLICA_STATUS_REMOVED\x10\x01\x12\x17\n" +

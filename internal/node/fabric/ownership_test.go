@@ -229,6 +229,28 @@ func TestClosedDocumentOpensAndCommitsInOneRoundTrip(t *testing.T) {
 	require.Subset(t, c.appendEdits(0, 3, "c")[0].StoredAt, ack.StoredAt, "the ack of a retry")
 }
 
+func TestFollowersOfAnIdleOpenDocumentClose(t *testing.T) {
+	c := newCluster(t)
+	session, key := c.openSession(0, service.OpenOptions{Editor: true}), location.DocumentKey(documentID)
+	epoch := c.appendEdits(0, 1, "a")[0].Epoch
+	replicas := c.listRankedReplicas()
+	for clientSeq := range uint64(2) {
+		c.RunFor(40 * time.Second)
+		require.True(t, getFabric(replicas[0]).Engine().Find(key).IsOwner())
+		for _, follower := range replicas[1:] {
+			engine := getFabric(follower).Engine()
+			require.Nil(t, engine.Find(key))
+			require.False(t, engine.Catalog().FindState(key).HasTail)
+		}
+		require.Equal(t, epoch, c.appendEdits(0, 2+clientSeq, "b")[0].Epoch)
+	}
+	c.RunFor(40 * time.Second)
+	replicas[0].Crash()
+	c.appendEdits(1, 4, "c")
+	require.Equal(t, []string{"a", "b", "b", "c"}, c.readEdits(1, 0))
+	require.Nil(t, session.failure)
+}
+
 func TestOwnerWithAnOldDiskDoesNotResumeItsTerm(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "a")
