@@ -14,6 +14,7 @@ linters:
         state-machines:
           files:
             - "**/internal/{consensus,directory,document,placement,upgrade}/**"
+            - "**/internal/archive/*.go"
             - "**/internal/{host,operations,operations/maintenance,node/fabric}/*.go"
             - "**/internal/format/{disk,location}/*.go"
             - "**/internal/network/{clusterstate,coordinate,link,membership,overlay,reachability}/*.go"

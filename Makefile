@@ -2,7 +2,7 @@ TOOLS := $(CURDIR)/bin/tools
 NODE_MODULES := node_modules/.package-lock.json
 APT_GET := $(if $(filter 0,$(shell id -u)),,sudo) apt-get
 
-.PHONY: build release check check-go test test-go lint-go generate web lint-web test-web test-model chromium test-alerts
+.PHONY: build release check check-go test test-go lint-go generate web lint-web test-web test-model chromium seaweedfs test-alerts
 
 build:
 	go build -o bin/ ./cmd/...
@@ -25,7 +25,7 @@ CLUSTER_PACKAGES := $(addprefix github.com/bivane/fabric/,cmd/bivane-bench examp
 
 # The tests of these packages simulate whole clusters or wait for real timeouts.
 SLOW_PACKAGES := $(addprefix github.com/bivane/fabric/internal/,gateway/yjs harness/bench/runner harness/simulation \
-	network/overlay node/fabric placement storage)
+	network/overlay node/fabric placement storage storage/objectstore)
 
 # The linters and the quick tests, to run before each commit.
 check:
@@ -36,9 +36,17 @@ check-go:
 	go test $$(go list ./... | grep -vxF $(addprefix -e ,$(CLUSTER_PACKAGES) $(SLOW_PACKAGES)))
 	go run ./cmd/bivane-bench simulate --seed 1 --runs 20
 
-test-go:
+test-go: seaweedfs
 	go test -timeout 60m $$(go list ./... | grep -vxF $(addprefix -e ,$(CLUSTER_PACKAGES)))
 	go test -timeout 60m -p 1 $(CLUSTER_PACKAGES)
+
+# The tests of the archive start this S3 server on loopback. WEED names another copy of its executable.
+WEED ?= $(TOOLS)/seaweedfs/bin/weed
+
+seaweedfs: $(WEED)
+
+$(TOOLS)/seaweedfs/bin/weed:
+	micromamba create --yes --prefix $(TOOLS)/seaweedfs --override-channels --channel conda-forge seaweedfs
 
 test-model:
 	{ command -v spin && command -v cc; } || { $(APT_GET) update && $(APT_GET) install --yes spin gcc libc6-dev; }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 )
@@ -15,6 +16,9 @@ type ReadOptions struct {
 	// HistoryID is that of the page from which After comes. If it is set and the document has another,
 	// the read fails with ErrHistoryLost.
 	HistoryID uint64
+	// AtSeq or AtTime selects the document as it was then, whose last seq is the page's Seq. They need the permission "history".
+	AtSeq  *uint64
+	AtTime time.Time
 }
 
 // ReadResult is the answer to a read.
@@ -28,19 +32,27 @@ type ReadResult struct {
 // Read returns one page of a document. It is linearizable. Like every method of Client that takes a
 // context, it retries across failures until ctx ends.
 func (c *Client) Read(ctx context.Context, documentID string, options ReadOptions) (ReadResult, error) {
-	read := &protocol.Request_Read{Read: &protocol.Read{After: options.After, Limit: options.Limit, HistoryId: options.HistoryID}}
+	read := &protocol.Request_Read{Read: &protocol.Read{After: options.After, Limit: options.Limit, HistoryId: options.HistoryID, AtSeq: options.AtSeq}}
+	if !options.AtTime.IsZero() {
+		read.Read.AtTimeMs = new(options.AtTime.UnixMilli())
+	}
 	response, entrySite, err := c.sendRequest(ctx, &protocol.Request{DocumentId: documentID, Operation: read})
 	return ReadResult{Page: response.GetPage(), Route: convertRoute(response.GetRoute()), EntrySite: entrySite}, err
 }
 
 // ReadAll returns, as one page, everything after the seq after that was committed before the call.
 func (c *Client) ReadAll(ctx context.Context, documentID string, after uint64) (ReadResult, error) {
-	all, err := c.Read(ctx, documentID, ReadOptions{After: after})
+	return c.readPages(ctx, documentID, ReadOptions{After: after})
+}
+
+func (c *Client) readPages(ctx context.Context, documentID string, options ReadOptions) (ReadResult, error) {
+	after := options.After
+	all, err := c.Read(ctx, documentID, options)
 	if err != nil {
 		return ReadResult{}, err
 	}
 	for endSeq := all.Seq; all.GetEndSeq(after) < endSeq; {
-		next, err := c.Read(ctx, documentID, ReadOptions{After: all.GetEndSeq(after), HistoryID: all.HistoryId})
+		next, err := c.Read(ctx, documentID, ReadOptions{After: all.GetEndSeq(after), HistoryID: all.HistoryId, AtSeq: options.AtSeq})
 		if err != nil {
 			return ReadResult{}, err
 		}

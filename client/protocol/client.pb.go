@@ -2205,6 +2205,8 @@ type Request struct {
 	//	*Request_CompactYjsDocument
 	//	*Request_ListDocuments
 	//	*Request_ReadChanges
+	//	*Request_ListVersions
+	//	*Request_Copy
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2342,6 +2344,24 @@ func (x *Request) GetReadChanges() *ReadChanges {
 	return nil
 }
 
+func (x *Request) GetListVersions() *ListVersions {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListVersions); ok {
+			return x.ListVersions
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetCopy() *Copy {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Copy); ok {
+			return x.Copy
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -2390,6 +2410,16 @@ type Request_ReadChanges struct {
 	ReadChanges *ReadChanges `protobuf:"bytes,21,opt,name=read_changes,json=readChanges,proto3,oneof"`
 }
 
+type Request_ListVersions struct {
+	// Needs "history".
+	ListVersions *ListVersions `protobuf:"bytes,340,opt,name=list_versions,json=listVersions,proto3,oneof"`
+}
+
+type Request_Copy struct {
+	// Needs "write".
+	Copy *Copy `protobuf:"bytes,341,opt,name=copy,proto3,oneof"`
+}
+
 func (*Request_Read) isRequest_Operation() {}
 
 func (*Request_Create) isRequest_Operation() {}
@@ -2407,6 +2437,10 @@ func (*Request_CompactYjsDocument) isRequest_Operation() {}
 func (*Request_ListDocuments) isRequest_Operation() {}
 
 func (*Request_ReadChanges) isRequest_Operation() {}
+
+func (*Request_ListVersions) isRequest_Operation() {}
+
+func (*Request_Copy) isRequest_Operation() {}
 
 // ListDocuments asks for the next documents that the prefix covers, in the order of their IDs' UTF-8 bytes.
 type ListDocuments struct {
@@ -2885,7 +2919,11 @@ type Read struct {
 	// client need not set it.
 	KnownSeq uint64 `protobuf:"varint,3,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
 	// If not 0, a document with another history answers "history_changed".
-	HistoryId     uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// With one of these, the page is of the document as it was then, and Page.seq is its last seq at that time. They need
+	// "history". Only the first page may have a snapshot, unless the edits after it have expired.
+	AtSeq         *uint64 `protobuf:"varint,340,opt,name=at_seq,json=atSeq,proto3,oneof" json:"at_seq,omitempty"`
+	AtTimeMs      *int64  `protobuf:"varint,341,opt,name=at_time_ms,json=atTimeMs,proto3,oneof" json:"at_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2948,6 +2986,253 @@ func (x *Read) GetHistoryId() uint64 {
 	return 0
 }
 
+func (x *Read) GetAtSeq() uint64 {
+	if x != nil && x.AtSeq != nil {
+		return *x.AtSeq
+	}
+	return 0
+}
+
+func (x *Read) GetAtTimeMs() int64 {
+	if x != nil && x.AtTimeMs != nil {
+		return *x.AtTimeMs
+	}
+	return 0
+}
+
+// ListVersions returns the document's versions, newest first.
+type ListVersions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the seq of the last version of the previous page.
+	Before uint64 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	// 0 means 100. A page has at most 1,000.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVersions) Reset() {
+	*x = ListVersions{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVersions) ProtoMessage() {}
+
+func (x *ListVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
+func (*ListVersions) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ListVersions) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *ListVersions) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// VersionPage answers ListVersions. It is absent without a version.
+type VersionPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Versions      []*Version             `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionPage) Reset() {
+	*x = VersionPage{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionPage) ProtoMessage() {}
+
+func (x *VersionPage) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
+func (*VersionPage) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *VersionPage) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *VersionPage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// Version is the document's last edit, or one after which editing paused for a minute, or the last of a period of 10 minutes.
+type Version struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	// See Edit.time_ms.
+	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Those of the edits since the previous version, sorted, and at most 256.
+	Subjects      []string `protobuf:"bytes,3,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Version) Reset() {
+	*x = Version{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Version) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Version) ProtoMessage() {}
+
+func (x *Version) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Version.ProtoReflect.Descriptor instead.
+func (*Version) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Version) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Version) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Version) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
+// Copy creates the document with the content of another, atomically. It answers "already_exists" if the document has other content.
+type Copy struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SourceId string                 `protobuf:"bytes,1,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	// Needs "read" on source_id, or with at_seq "history".
+	SourceToken   string  `protobuf:"bytes,2,opt,name=source_token,json=sourceToken,proto3" json:"source_token,omitempty"`
+	AtSeq         *uint64 `protobuf:"varint,3,opt,name=at_seq,json=atSeq,proto3,oneof" json:"at_seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Copy) GetSourceId() string {
+	if x != nil {
+		return x.SourceId
+	}
+	return ""
+}
+
+func (x *Copy) GetSourceToken() string {
+	if x != nil {
+		return x.SourceToken
+	}
+	return ""
+}
+
+func (x *Copy) GetAtSeq() uint64 {
+	if x != nil && x.AtSeq != nil {
+		return *x.AtSeq
+	}
+	return 0
+}
+
 // Create creates the document if it does not exist.
 type Create struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2962,7 +3247,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3259,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3272,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Create) GetGeneratesId() bool {
@@ -3013,7 +3298,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3310,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3323,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
 }
 
 // Move moves the document to a site.
@@ -3052,7 +3337,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3349,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3362,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Move) GetSite() string {
@@ -3107,7 +3392,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3404,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3417,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Fence) GetCount() uint64 {
@@ -3158,7 +3443,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3455,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3468,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
 }
 
 // Response answers a Request.
@@ -3193,7 +3478,7 @@ type Response struct {
 	Route *Route                 `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	// For Read.
 	Page *Page `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
-	// For Create: this request created the document.
+	// For Create and Copy: this request created the document.
 	Created bool `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
 	// For Locate and Move.
 	Location *Location `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
@@ -3205,13 +3490,14 @@ type Response struct {
 	DocumentId    *string       `protobuf:"bytes,15,opt,name=document_id,json=documentId,proto3,oneof" json:"document_id,omitempty"`
 	DocumentList  *DocumentList `protobuf:"bytes,20,opt,name=document_list,json=documentList,proto3" json:"document_list,omitempty"`
 	ChangePage    *ChangePage   `protobuf:"bytes,21,opt,name=change_page,json=changePage,proto3" json:"change_page,omitempty"`
+	VersionPage   *VersionPage  `protobuf:"bytes,340,opt,name=version_page,json=versionPage,proto3" json:"version_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3509,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3522,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Response) GetError() *Error {
@@ -3309,6 +3595,13 @@ func (x *Response) GetChangePage() *ChangePage {
 	return nil
 }
 
+func (x *Response) GetVersionPage() *VersionPage {
+	if x != nil {
+		return x.VersionPage
+	}
+	return nil
+}
+
 // Location says where a document is.
 type Location struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3330,7 +3623,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3635,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3648,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Location) GetOwner() string {
@@ -3428,7 +3721,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3733,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3746,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Replica) GetSite() string {
@@ -3497,7 +3790,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3802,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3815,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Ping) GetNonce() uint32 {
@@ -3546,7 +3839,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3851,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3864,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Pong) GetNonce() uint32 {
@@ -3607,7 +3900,7 @@ type Busy struct {
 
 func (x *Busy) Reset() {
 	*x = Busy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3912,7 @@ func (x *Busy) String() string {
 func (*Busy) ProtoMessage() {}
 
 func (x *Busy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3925,7 @@ func (x *Busy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busy.ProtoReflect.Descriptor instead.
 func (*Busy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Busy) GetDurationMs() uint32 {
@@ -3668,7 +3961,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3973,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3986,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Error) GetCode() string {
@@ -3924,7 +4217,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\rTokenExpiring\"$\n" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\a\n" +
-	"\x05Close\"\xfb\x04\n" +
+	"\x05Close\"\xf2\x05\n" +
 	"\aRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x14\n" +
@@ -3937,7 +4230,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x10store_yjs_update\x18\b \x01(\v2 .bivane.client.v1.StoreYjsUpdateH\x00R\x0estoreYjsUpdate\x12X\n" +
 	"\x14compact_yjs_document\x18\t \x01(\v2$.bivane.client.v1.CompactYjsDocumentH\x00R\x12compactYjsDocument\x12H\n" +
 	"\x0elist_documents\x18\x14 \x01(\v2\x1f.bivane.client.v1.ListDocumentsH\x00R\rlistDocuments\x12B\n" +
-	"\fread_changes\x18\x15 \x01(\v2\x1d.bivane.client.v1.ReadChangesH\x00R\vreadChangesB\v\n" +
+	"\fread_changes\x18\x15 \x01(\v2\x1d.bivane.client.v1.ReadChangesH\x00R\vreadChanges\x12F\n" +
+	"\rlist_versions\x18\xd4\x02 \x01(\v2\x1e.bivane.client.v1.ListVersionsH\x00R\flistVersions\x12-\n" +
+	"\x04copy\x18\xd5\x02 \x01(\v2\x16.bivane.client.v1.CopyH\x00R\x04copyB\v\n" +
 	"\toperation\";\n" +
 	"\rListDocuments\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
@@ -3972,14 +4267,34 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"is_dry_run\x18\x04 \x01(\bH\x00R\bisDryRun\x88\x01\x01B\r\n" +
 	"\v_is_dry_run\"\x14\n" +
-	"\x12CompactYjsDocument\"}\n" +
+	"\x12CompactYjsDocument\"\xd8\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x1b\n" +
 	"\tknown_seq\x18\x03 \x01(\x04R\bknownSeq\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x04 \x01(\x04R\thistoryIdB\b\n" +
-	"\x06_limit\"w\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\x12\x1b\n" +
+	"\x06at_seq\x18\xd4\x02 \x01(\x04H\x01R\x05atSeq\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"at_time_ms\x18\xd5\x02 \x01(\x03H\x02R\batTimeMs\x88\x01\x01B\b\n" +
+	"\x06_limitB\t\n" +
+	"\a_at_seqB\r\n" +
+	"\v_at_time_ms\"<\n" +
+	"\fListVersions\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"X\n" +
+	"\vVersionPage\x125\n" +
+	"\bversions\x18\x01 \x03(\v2\x19.bivane.client.v1.VersionR\bversions\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"P\n" +
+	"\aVersion\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1a\n" +
+	"\bsubjects\x18\x03 \x03(\tR\bsubjects\"m\n" +
+	"\x04Copy\x12\x1b\n" +
+	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12!\n" +
+	"\fsource_token\x18\x02 \x01(\tR\vsourceToken\x12\x1a\n" +
+	"\x06at_seq\x18\x03 \x01(\x04H\x00R\x05atSeq\x88\x01\x01B\t\n" +
+	"\a_at_seq\"w\n" +
 	"\x06Create\x12&\n" +
 	"\fgenerates_id\x18\x01 \x01(\bH\x00R\vgeneratesId\x88\x01\x01\x12$\n" +
 	"\vcreation_id\x18\x02 \x01(\x04H\x01R\n" +
@@ -3994,7 +4309,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05Fence\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x19\n" +
 	"\bis_retry\x18\x02 \x01(\bR\aisRetry\"\b\n" +
-	"\x06Delete\"\xe6\x03\n" +
+	"\x06Delete\"\xa9\x04\n" +
 	"\bResponse\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.bivane.client.v1.ErrorR\x05error\x12-\n" +
 	"\x05route\x18\x02 \x01(\v2\x17.bivane.client.v1.RouteR\x05route\x12*\n" +
@@ -4007,7 +4322,8 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"documentId\x88\x01\x01\x12C\n" +
 	"\rdocument_list\x18\x14 \x01(\v2\x1e.bivane.client.v1.DocumentListR\fdocumentList\x12=\n" +
 	"\vchange_page\x18\x15 \x01(\v2\x1c.bivane.client.v1.ChangePageR\n" +
-	"changePageB\x06\n" +
+	"changePage\x12A\n" +
+	"\fversion_page\x18\xd4\x02 \x01(\v2\x1d.bivane.client.v1.VersionPageR\vversionPageB\x06\n" +
 	"\x04_seqB\x0e\n" +
 	"\f_document_id\"\x98\x02\n" +
 	"\bLocation\x12\x14\n" +
@@ -4056,7 +4372,7 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 	return file_bivane_client_v1_client_proto_rawDescData
 }
 
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: bivane.client.v1.ClientFrame
 	(*ServerFrame)(nil),        // 1: bivane.client.v1.ServerFrame
@@ -4093,18 +4409,22 @@ var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*StoreYjsUpdate)(nil),     // 32: bivane.client.v1.StoreYjsUpdate
 	(*CompactYjsDocument)(nil), // 33: bivane.client.v1.CompactYjsDocument
 	(*Read)(nil),               // 34: bivane.client.v1.Read
-	(*Create)(nil),             // 35: bivane.client.v1.Create
-	(*Locate)(nil),             // 36: bivane.client.v1.Locate
-	(*Move)(nil),               // 37: bivane.client.v1.Move
-	(*Fence)(nil),              // 38: bivane.client.v1.Fence
-	(*Delete)(nil),             // 39: bivane.client.v1.Delete
-	(*Response)(nil),           // 40: bivane.client.v1.Response
-	(*Location)(nil),           // 41: bivane.client.v1.Location
-	(*Replica)(nil),            // 42: bivane.client.v1.Replica
-	(*Ping)(nil),               // 43: bivane.client.v1.Ping
-	(*Pong)(nil),               // 44: bivane.client.v1.Pong
-	(*Busy)(nil),               // 45: bivane.client.v1.Busy
-	(*Error)(nil),              // 46: bivane.client.v1.Error
+	(*ListVersions)(nil),       // 35: bivane.client.v1.ListVersions
+	(*VersionPage)(nil),        // 36: bivane.client.v1.VersionPage
+	(*Version)(nil),            // 37: bivane.client.v1.Version
+	(*Copy)(nil),               // 38: bivane.client.v1.Copy
+	(*Create)(nil),             // 39: bivane.client.v1.Create
+	(*Locate)(nil),             // 40: bivane.client.v1.Locate
+	(*Move)(nil),               // 41: bivane.client.v1.Move
+	(*Fence)(nil),              // 42: bivane.client.v1.Fence
+	(*Delete)(nil),             // 43: bivane.client.v1.Delete
+	(*Response)(nil),           // 44: bivane.client.v1.Response
+	(*Location)(nil),           // 45: bivane.client.v1.Location
+	(*Replica)(nil),            // 46: bivane.client.v1.Replica
+	(*Ping)(nil),               // 47: bivane.client.v1.Ping
+	(*Pong)(nil),               // 48: bivane.client.v1.Pong
+	(*Busy)(nil),               // 49: bivane.client.v1.Busy
+	(*Error)(nil),              // 50: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	2,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
@@ -4115,56 +4435,60 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	23, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
 	24, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
 	25, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
-	43, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
+	47, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
 	4,  // 9: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
 	10, // 10: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
 	13, // 11: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
 	16, // 12: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
 	20, // 13: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	46, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	46, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	50, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	50, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
 	22, // 16: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
-	40, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
-	44, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	46, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	46, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
-	45, // 21: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
+	44, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
+	48, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
+	50, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	50, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	49, // 21: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
 	5,  // 22: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
 	8,  // 23: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
 	7,  // 24: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
 	5,  // 25: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
 	11, // 26: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
 	14, // 27: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	46, // 28: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	50, // 28: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
 	11, // 29: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
 	15, // 30: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
 	17, // 31: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
 	18, // 32: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
 	21, // 33: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
 	34, // 34: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
-	35, // 35: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
-	36, // 36: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
-	37, // 37: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	39, // 38: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	39, // 35: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
+	40, // 36: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
+	41, // 37: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
+	43, // 38: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
 	32, // 39: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
 	33, // 40: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
 	26, // 41: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
 	29, // 42: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
-	28, // 43: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
-	31, // 44: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
-	38, // 45: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
-	46, // 46: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	11, // 47: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	16, // 48: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	41, // 49: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	27, // 50: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
-	30, // 51: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
-	42, // 52: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	35, // 43: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
+	38, // 44: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
+	28, // 45: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
+	31, // 46: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
+	37, // 47: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
+	42, // 48: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	50, // 49: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	11, // 50: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	16, // 51: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	45, // 52: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	27, // 53: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
+	30, // 54: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
+	36, // 55: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
+	46, // 56: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -4215,20 +4539,23 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_CompactYjsDocument)(nil),
 		(*Request_ListDocuments)(nil),
 		(*Request_ReadChanges)(nil),
+		(*Request_ListVersions)(nil),
+		(*Request_Copy)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[32].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[34].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[35].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[37].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[40].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[38].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[39].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[41].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[44].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

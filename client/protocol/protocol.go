@@ -49,6 +49,8 @@ const (
 	CodeSnapshotBeyondEnd   = "snapshot_beyond_end"
 	CodeSnapshotIncomplete  = "snapshot_incomplete"
 	CodeHistoryChanged      = "history_changed"
+	CodeHistoryExpired      = "history_expired"
+	CodeAlreadyExists       = "already_exists"
 	CodeClientIDTaken       = "client_id_taken"
 	CodeClientExpired       = "client_expired"
 	CodeMoveRefused         = "move_refused"

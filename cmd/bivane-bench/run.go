@@ -63,6 +63,7 @@ func (f *runFlags) defineFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.rttFile, "rtt-file", "", "overrides topology.rtt_file")
 	flags.StringVar(&f.Disk, "disk", runner.DiskReal, "real, or emulated: data on tmpfs and 0.5 ms for each sync")
 	flags.StringVar(&f.Placement, "placement", "follow", "follow, or one of the baselines static, regional and central")
+	flags.StringVar(&f.ArchiveURL, "archive-url", "", "s3:// or file:// URL to which the core sites archive (default: no archive)")
 	flags.IntVar(&f.ReplicaCount, "replicas", 3, "replicas of each document, 3 or 5")
 	flags.IntVar(&f.Processors, "processors", 2, "GOMAXPROCS of each node")
 	flags.StringArrayVar(&f.baselines, "baseline", nil, "output `directory` of a run to compare with in report.html; repeatable")

@@ -177,6 +177,21 @@ groups:
           summary: "The node's predicted RTTs are more than 60% off."
           runbook: docs/operations/runbooks.md#bivanecoordinateinaccurate
 
+      - alert: BivaneArchiveBehind
+        expr: bivane_archive_oldest_unarchived_age_seconds > bivane_archive_interval_seconds + 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive lacks edits that it should have by now."
+          runbook: docs/operations/runbooks.md#bivanearchivebehind
+
+      - alert: BivaneArchiveGap
+        expr: increase(bivane_archive_gaps_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The history of a document has lost edits during an outage of the archive."
+          runbook: docs/operations/runbooks.md#bivanearchivegap
+
       - alert: BivaneCertificateExpiring
         expr: bivane_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         for: 10m

@@ -352,3 +352,26 @@ tests:
             exp_annotations:
               summary: "The disk has returned damaged data."
               runbook: docs/operations/runbooks.md#bivanediskdamaged
+
+  - interval: 1m
+    input_series:
+      - { series: 'bivane_archive_oldest_unarchived_age_seconds{job="bivane", instance="a"}', values: "0+60x70" }
+      - { series: 'bivane_archive_interval_seconds{job="bivane", instance="a"}', values: "300x70" }
+      - { series: 'bivane_archive_gaps_total{job="bivane", instance="a"}', values: "0x30 1x40" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname=~"BivaneArchive.*"}', eval_time: 9m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: BivaneArchiveBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: bivane, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The archive lacks edits that it should have by now."
+              runbook: docs/operations/runbooks.md#bivanearchivebehind
+      - alertname: BivaneArchiveGap
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { job: bivane, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The history of a document has lost edits during an outage of the archive."
+              runbook: docs/operations/runbooks.md#bivanearchivegap

@@ -83,6 +83,9 @@ paths:
     put:
       operationId: createDocument
       summary: Create a document. Needs "write".
+      parameters:
+        - { name: copy_from, in: query, description: The document whose content the new one gets. Needs "read" on it., schema: { type: string } }
+        - { name: at_seq, in: query, description: Copy that document as it was at this seq. Needs "history" on it., schema: { $ref: "#/components/schemas/Number" } }
       responses:
         "200": { $ref: "#/components/responses/Creation", description: The document exists. }
         "201": { $ref: "#/components/responses/Creation" }
@@ -93,6 +96,8 @@ paths:
       parameters:
         - { name: after, in: query, description: Return the edits after this seq., schema: { $ref: "#/components/schemas/Number" } }
         - { name: limit, in: query, description: The most edits to return., schema: { $ref: "#/components/schemas/Number" } }
+        - { name: at_seq, in: query, description: Read the document as it was at this seq. Needs "history"., schema: { $ref: "#/components/schemas/Number" } }
+        - { name: at_time, in: query, description: Read the document as it was at this time. Needs "history"., schema: { type: string, format: date-time } }
         - name: known_seq
           in: query
           description: The seq of an earlier page that this read continues. Every page is at least that recent.
@@ -107,6 +112,35 @@ paths:
       summary: Erase a document. Needs "admin".
       responses:
         "204": { description: Deleted. Every later request for the ID gets 410. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/docs/{id}/versions:
+    get:
+      operationId: listVersions
+      summary: List the versions, newest first. Needs "history".
+      parameters:
+        - $ref: "#/components/parameters/DocumentID"
+        - $ref: "#/components/parameters/HistoryID"
+        - { name: before, in: query, description: Return the versions below this seq., schema: { type: integer, minimum: 1 } }
+        - { name: limit, in: query, description: The most versions to return., schema: { type: integer, minimum: 1, default: 100 } }
+      responses:
+        "200":
+          description: A page of at most 1,000 versions.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [versions, more]
+                properties:
+                  versions:
+                    type: array
+                    items:
+                      type: object
+                      required: [seq, subjects]
+                      properties:
+                        seq: { $ref: "#/components/schemas/Number" }
+                        time: { type: string, format: date-time }
+                        subjects: { $ref: "#/components/schemas/Strings" }
+                  more: { type: boolean }
         default: { $ref: "#/components/responses/Problem" }
   /v1/docs/{id}/edits:
     post:
@@ -280,6 +314,7 @@ components:
         client_id: { type: string }
         client_seq: { $ref: "#/components/schemas/Number" }
         subject: { type: string }
+        time: { type: string, format: date-time }
         data: { $ref: "#/components/schemas/Data" }
     Page:
       type: object

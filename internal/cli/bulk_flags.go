@@ -28,7 +28,7 @@ type bulkFlags struct {
 
 // bulkOutcome is the result of a backup or a restore.
 type bulkOutcome struct {
-	BackupStartedAt string   `json:"backup_started_at"`
+	BackupStartedAt string   `json:"backup_started_at,omitempty"`
 	DocumentCount   uint64   `json:"documents"`
 	FailureCount    uint64   `json:"failure_count"`
 	Failures        []string `json:"failures,omitempty"`
@@ -37,6 +37,10 @@ type bulkOutcome struct {
 	// Part is empty if the file does not record it.
 	Part                string `json:"part,omitempty"`
 	MissingWindowsCount uint64 `json:"missing_windows_count,omitempty"`
+	// These are for a restore from the archive.
+	ClusterIDs   []string `json:"cluster_ids,omitempty"`
+	PresentCount uint64   `json:"present_count,omitempty"`
+	DeletedCount uint64   `json:"deleted_count,omitempty"`
 }
 
 func addBulkFlags(command *cobra.Command) *bulkFlags {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/harness/dev"
 )
 
@@ -24,6 +25,9 @@ DIR/cluster.json lists each node's URLs, process ID, and the argv that restarts 
 					return fmt.Errorf("--%s: expected 1 to %d, got %d", name, dev.MaxNodeCount, count)
 				}
 			}
+			if options.ArchiveInterval < archive.MinInterval {
+				return fmt.Errorf("--archive-interval: expected at least %v, got %v", archive.MinInterval, options.ArchiveInterval)
+			}
 			return dev.Run(command.Context(), options, command.OutOrStdout())
 		},
 	}
@@ -33,5 +37,7 @@ DIR/cluster.json lists each node's URLs, process ID, and the argv that restarts 
 	flags.IntVar(&options.NodesPerSite, "nodes-per-site", 0, "number of nodes at each site (default 1)")
 	flags.IntVar(&options.BasePort, "base-port", 7400, "first port; each node takes three and the demo one (0: any free ports)")
 	flags.StringVar(&options.SitesFile, "sites-file", "", "CSV with the columns name,kind,region,failure_domain,latitude,longitude,weight")
+	flags.StringVar(&options.ArchiveURL, "archive-url", "", "s3:// or file:// URL of the archive (default: DIR/archive)")
+	flags.DurationVar(&options.ArchiveInterval, "archive-interval", archive.DefaultInterval, "longest time before an edit is in the archive")
 	return command
 }

@@ -49,6 +49,7 @@ func newDocCommand() *cobra.Command {
 		newDocCompactCommand(flags),
 		newDocReadCommand(flags),
 		newDocTailCommand(flags),
+		newDocVersionsCommand(flags),
 		newDocSnapshotCommand(flags),
 		flags.newCommand("locate ID", "Show a document's owner and replicas, the route to it, and why it is there",
 			cobra.ExactArgs(1), (*docCall).locateDocument),

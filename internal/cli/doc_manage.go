@@ -30,6 +30,11 @@ func newDocCreateCommand(flags *docFlags) *cobra.Command {
 		return runWithID(command, arguments)
 	}
 	command.Flags().StringVar(&prefix, "prefix", "", "generate an ID that starts with this, which may be empty, and print it")
+	command.Flags().String("copy-from", "", "give the new document the content of this one")
+	command.Flags().Uint64("at-seq", 0, "with --copy-from: copy that document as it was at this seq")
+	refuseEmptyFlags(command.Flags(), "copy-from")
+	command.MarkFlagsMutuallyExclusive("prefix", "copy-from")
+	command.MarkFlagsMutuallyExclusive("prefix", "at-seq")
 	return command
 }
 
@@ -44,6 +49,11 @@ func (c *docCall) createWithPrefix() error {
 }
 
 func (c *docCall) createDocument() error {
+	if sourceID, _ := c.command.Flags().GetString("copy-from"); sourceID != "" {
+		return c.copyDocument(sourceID)
+	} else if c.getAtSeq() != nil {
+		return errors.New("--at-seq needs --copy-from")
+	}
 	ctx, cancel := c.newStepContext()
 	defer cancel()
 	created, err := c.client.Create(ctx, c.documentID)

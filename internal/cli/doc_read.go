@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
 )
 
 // The JSON forms are those of the HTTP API.
@@ -21,6 +22,7 @@ type (
 		ClientID  string `json:"client_id"`
 		ClientSeq uint64 `json:"client_seq"`
 		Subject   string `json:"subject,omitempty"`
+		Time      string `json:"time,omitempty"`
 		Data      string `json:"data"`
 	}
 	snapshotJSON struct {
@@ -47,7 +49,9 @@ func (p *pageJSON) addPage(page *client.Page) {
 		p.Edits = []editJSON{}
 	}
 	for _, edit := range page.Edits {
-		p.Edits = append(p.Edits, editJSON{edit.Seq, edit.ClientId, edit.ClientSeq, edit.Subject, base64.StdEncoding.EncodeToString(edit.Data)})
+		p.Edits = append(p.Edits, editJSON{
+			edit.Seq, edit.ClientId, edit.ClientSeq, edit.Subject, protocol.FormatTime(edit.TimeMs), base64.StdEncoding.EncodeToString(edit.Data),
+		})
 	}
 }
 
@@ -56,6 +60,7 @@ var errRawWithJSON = errors.New("--raw and --json exclude each other")
 type readFlags struct {
 	after, limit, historyID uint64
 	raw                     bool
+	atTime                  string
 	// hasPrinted is set after the first page.
 	hasPrinted bool
 }
@@ -64,6 +69,10 @@ func newDocReadCommand(shared *docFlags) *cobra.Command {
 	flags := &readFlags{}
 	command := shared.newCommand("read ID", "Print a document's snapshot and edits", cobra.ExactArgs(1), flags.readDocument)
 	command.Flags().Uint64Var(&flags.limit, "limit", 0, "print at most this many edits (default all)")
+	command.Flags().Uint64("at-seq", 0, "print the document as it was at this seq")
+	command.Flags().StringVar(&flags.atTime, "at-time", "", "print the document as it was at this RFC 3339 time")
+	refuseEmptyFlags(command.Flags(), "at-time")
+	command.MarkFlagsMutuallyExclusive("at-seq", "at-time")
 	flags.addTo(command)
 	return command
 }
@@ -90,9 +99,16 @@ func (f *readFlags) readDocument(c *docCall) error {
 	if !c.command.Flags().Changed("limit") {
 		remainingCount = math.MaxUint64
 	}
-	all := pageJSON{Edits: []editJSON{}}
+	all, options := pageJSON{Edits: []editJSON{}}, client.ReadOptions{AtSeq: c.getAtSeq()}
+	if f.atTime != "" {
+		var err error
+		if options.AtTime, err = parseTimeFlag(f.atTime); err != nil {
+			return err
+		}
+	}
 	for after, historyID, isFinished := f.after, f.historyID, false; !isFinished; {
-		page, err := c.readPage(client.ReadOptions{After: after, HistoryID: historyID, Limit: new(uint32(min(remainingCount, math.MaxInt32)))})
+		options.After, options.HistoryID, options.Limit = after, historyID, new(uint32(min(remainingCount, math.MaxInt32)))
+		page, err := c.readPage(options)
 		if err != nil {
 			return err
 		}

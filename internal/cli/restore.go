@@ -15,13 +15,13 @@ import (
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Write the documents of a backup to a cluster",
-		Long: "Write the documents of a backup to a cluster and read them back. " +
+		Use:   "restore {FILE | --archive-url URL}",
+		Short: "Write the documents of a backup or of the archive to a cluster",
+		Long: "Write the documents of a backup or of the archive to a cluster and read them back. " +
 			"It changes no document that has other content, and is safe to repeat or interrupt.",
-		Args: cobra.ExactArgs(1),
 	}
-	flags := addBulkFlags(command)
+	flags, archiveFlags := addBulkFlags(command), addArchiveFlags(command)
+	command.Args = archiveFlags.checkArguments
 	var options backup.RestoreOptions
 	command.Flags().StringArrayVar(&options.DocumentIDs, "document", nil, "restore only this document; may be repeated")
 	command.Flags().StringVar(&options.AddedPrefix, "add-prefix", "", "put this before each document ID; needs --document, --prefix or --all")
@@ -33,6 +33,13 @@ func newRestoreCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if slices.Contains(options.Prefixes, "") {
 			return errors.New("--prefix must not be empty")
+		}
+		if archiveFlags.url != "" {
+			if options.AddedPrefix != "" && options.SelectsAll() && !*isAllIntended {
+				return fmt.Errorf("--add-prefix would let every token that covers %q read all documents of the archive: "+
+					"select documents with --prefix or --document, or confirm with --all", options.AddedPrefix)
+			}
+			return archiveFlags.runRestore(command, flags, options)
 		}
 		missingIDs, missingPrefixes := slices.Clone(options.DocumentIDs), slices.Clone(options.Prefixes)
 		summary, err := scanBackupFile(command.Context(), arguments[0], func(document *archive.Document) {

@@ -40,7 +40,7 @@ func newTokenCommand() *cobra.Command {
 	flags.StringVar(&f.prefix, "prefix", "", "grant access to the documents under this prefix, such as team-7/")
 	flags.BoolVar(&f.all, "all", false, "grant access to all documents; with admin or monitor, also to the admin port")
 	flags.StringSliceVar(&f.permissions, "permissions", []string{string(auth.Read)},
-		"read, write, snapshot or admin, which each include read; monitor, for metrics only")
+		"read, write, snapshot, history or admin, which each include read; monitor, for metrics only")
 	flags.DurationVar(&f.lifetime, "ttl", time.Hour, "time until the token expires")
 	flags.StringVar(&f.subject, "subject", "", `the "sub" claim: the user who owns the token's edits and presence`)
 	flags.StringVar(&f.issuer, "issuer", "", `the "iss" claim`)

@@ -110,6 +110,30 @@ func (c *Content) findIndex(seq uint64) uint64 {
 	return first + uint64(laterOffset) - 1
 }
 
+// FindSeqAt returns the document's seq at the Unix time timeMs, unless only the edits that the snapshot has replaced could tell.
+func (c *Content) FindSeqAt(timeMs int64) (seq uint64, isKnown bool) {
+	state := c.state
+	earlierCount := sort.Search(int(state.Seq-state.SnapshotSeq), func(offset int) bool {
+		previousSeq := state.SnapshotSeq + uint64(offset)
+		_, command := c.readCommand(c.findIndex(previousSeq))
+		return command.Edits[previousSeq-command.PreviousSeq].TimeMs > timeMs
+	})
+	if earlierCount > 0 || state.SnapshotSeq == 0 {
+		return state.SnapshotSeq + uint64(earlierCount), true
+	}
+	_, command := c.readCommand(state.SnapshotIndex)
+	return state.SnapshotSeq, GetCommandTime(command) <= timeMs
+}
+
+// FollowsSnapshot reports whether the applied edit seq was ordered after the applied snapshot, if there is one.
+func (c *Content) FollowsSnapshot(seq uint64) bool {
+	if seq <= c.state.SnapshotSeq {
+		return false
+	}
+	index, _ := c.readCommand(c.findIndex(seq - 1))
+	return index >= c.state.SnapshotIndex
+}
+
 // decodePreviousSeq decodes only the first field of a wire.DocumentCommand, which is omitted if it is 0.
 func decodePreviousSeq(command []byte) (previousSeq uint64) {
 	if number, _, tagBytes := protowire.ConsumeTag(command); number == 1 {

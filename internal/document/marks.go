@@ -161,3 +161,9 @@ func (s *Split) truncateArchived() {
 		s.log.TruncateLog(min(replacedIndex, s.GetMark(wire.Duty_DUTY_ARCHIVE).Index))
 	}
 }
+
+// GetFirstNeededIndex returns the first log index that the document's content needs.
+func (s *Split) GetFirstNeededIndex() uint64 {
+	firstIndex, _ := s.log.AppliedRange()
+	return max(firstIndex, s.state.ReplacedIndex+1)
+}

@@ -43,7 +43,7 @@ type omitter struct {
 
 func (o *omitter) addParts(indexes []uint64, totalBytes, snapshotIndex, seq uint64) {
 	for number, index := range indexes {
-		o.parts[index] = &wire.Omission{SnapshotIndex: snapshotIndex, Seq: seq, Offset: uint64(number * getPartBytes(totalBytes, len(indexes)))}
+		o.parts[index] = &wire.Omission{SnapshotIndex: snapshotIndex, Seq: seq, Offset: uint64(number * GetPartBytes(totalBytes, len(indexes)))}
 	}
 }
 

@@ -38,15 +38,15 @@ func appendIndexes(indexes []uint64, parts []*batch) []uint64 {
 	return indexes
 }
 
-// getPartBytes derives the size of stored parts, because disk format 2 has larger ones. Only one power of
+// GetPartBytes derives the size of stored parts, because disk format 2 has larger ones. Only one power of
 // two divides totalBytes into partCount parts, which are at least two.
-func getPartBytes(totalBytes uint64, partCount int) int {
+func GetPartBytes(totalBytes uint64, partCount int) int {
 	return 1 << bits.Len64((totalBytes-1)/uint64(partCount))
 }
 
 // readPart returns the part with the byte at offset.
 func (c *Content) readPart(partIndexes []uint64, totalBytes uint64, offset int) ([]byte, *wire.Fragment) {
-	sizeBytes := getPartBytes(totalBytes, len(partIndexes))
+	sizeBytes := GetPartBytes(totalBytes, len(partIndexes))
 	expectedIndex := partIndexes[offset/sizeBytes]
 	index, part := c.readCommand(expectedIndex)
 	if index != expectedIndex {

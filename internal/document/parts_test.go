@@ -11,7 +11,7 @@ func TestSizeOfPartsIsDerivedForBothDiskFormats(t *testing.T) {
 	for _, expected := range []int{partBytes, format2PartBytes} {
 		for partCount := 2; partCount < 1100; partCount++ {
 			for _, lastPartBytes := range []int{1, expected} {
-				require.Equal(t, expected, getPartBytes(uint64((partCount-1)*expected+lastPartBytes), partCount))
+				require.Equal(t, expected, GetPartBytes(uint64((partCount-1)*expected+lastPartBytes), partCount))
 			}
 		}
 	}

@@ -17,13 +17,16 @@ func (s *Split) checkRestored() *wire.Error {
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"the document is being restored; if `bivane restore` was interrupted, run it again")
+		"the document is being restored or copied; if `bivane restore` or the copy was interrupted, repeat it")
 }
 
 func isLastPart(part *wire.Restore) bool { return part != nil && part.PartIndex+1 == part.PartCount }
 
 // IsRestoring reports whether the document refuses clients because its restore has not finished.
 func (s *Split) IsRestoring() bool { return s.checkRestored() != nil }
+
+// WasRestored reports whether a restore has written the document's first content.
+func (s *Split) WasRestored() bool { return s.state.Restore != nil }
 
 // HasStoredLastPart reports whether the checkpoint in values is from after the end of a restore.
 func HasStoredLastPart(values Values) bool {

@@ -35,6 +35,9 @@ func (s *Split) SnapshotFenceCount() uint64 { return getOtherCount(s.state.Fence
 // SnapshotIndex returns the log index of the applied snapshot, or 0.
 func (s *Split) SnapshotIndex() uint64 { return s.state.SnapshotIndex }
 
+// SnapshotSeq returns the seq of the applied snapshot, or 0.
+func (s *Split) SnapshotSeq() uint64 { return s.state.SnapshotSeq }
+
 // hasSnapshotSince reports whether the owner has accepted a snapshot after the one at snapshotIndex.
 func (p *pipeline) hasSnapshotSince(snapshotIndex uint64) bool {
 	return snapshotIndex != p.split.state.SnapshotIndex || slices.ContainsFunc(p.batches, func(b *batch) bool { return b.command.Snapshot != nil })

@@ -29,6 +29,8 @@ type Environment struct {
 	// Allocate passes an empty buffer with capacityBytes to done, in a later event. Clearing a large one
 	// takes too long for the event loop.
 	Allocate func(capacityBytes int, done func([]byte))
+	// RunBlocking runs work outside the event loop, and then done in a later event. work shares no mutable state with the loop.
+	RunBlocking func(work, done func())
 	// ClusterVersion is opened by the links, before the node handles a message that depends on it.
 	ClusterVersion version.Gate
 	// MaxClusterVersion is 0, unless a test emulates a build that supports less than version.MaxCluster.

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
@@ -49,6 +50,7 @@ type node struct {
 	metrics     *metrics
 	descriptors descriptorBudget
 	platform    Platform
+	archive     archive.Config
 
 	loop       *eventloop.Loop
 	gate       *capacity.Gate
@@ -132,7 +134,7 @@ func (n *node) serveUntil(ctx context.Context, loadPlatform PlatformLoader) erro
 		return err
 	}
 	for _, step := range []func(context.Context) error{
-		n.readDescriptorLimit, n.loadIdentity, n.bindPorts, setPlatform, n.startAdminServer, n.openStore, n.loadAdminCookie,
+		n.readDescriptorLimit, n.loadIdentity, n.openArchive, n.bindPorts, setPlatform, n.startAdminServer, n.openStore, n.loadAdminCookie,
 		n.startFabric, n.startGateway,
 	} {
 		if err := step(ctx); ctx.Err() != nil {
@@ -187,6 +189,12 @@ func (n *node) startFabric(context.Context) (err error) {
 		Self: n.self, Clock: n.loop.Clock(), Admission: n.loop.Admission(), Random: rand.New(rand.NewChaCha8(seed)),
 		Network: n.transport, Disk: host.NewDisk(n.store, n.loop.Clock()), Logger: n.logger,
 		Restart: func() { n.reportFailure(errSuperseded) }, RaiseDiskFormat: n.raiseDiskFormat,
+		RunBlocking: func(work, done func()) {
+			go func() {
+				work()
+				n.loop.Admission().Post(admission.Read, done)
+			}()
+		},
 		Allocate: func(capacityBytes int, done func([]byte)) {
 			go func() {
 				buffer := make([]byte, 0, capacityBytes)
@@ -249,6 +257,7 @@ func (n *node) buildFabricConfig() fabric.Config {
 		TransferBytesPerSecond: n.config.GetTransferBytesPerSecond(),
 		MaxReplicas:            n.config.MaxReplicas,
 		UpgradeNodes:           n.config.UpgradeNodes,
+		Archive:                n.archive,
 	}
 }
 

@@ -27,7 +27,7 @@ func startProcess(t *testing.T, directory string, argv ...string) *process {
 	output, err := os.Create(p.outputFile)
 	require.NoError(t, err)
 	defer output.Close()
-	p.Dir, p.Env, p.Stdout, p.Stderr = directory, []string{}, output, output
+	p.Dir, p.Env, p.Stdout, p.Stderr = directory, listStoreCredentials(), output, output
 	p.SysProcAttr = launcher.BuildProcessAttributes()
 	require.NoError(t, p.Start())
 	go func() {
@@ -41,6 +41,11 @@ func startProcess(t *testing.T, directory string, argv ...string) *process {
 		}
 	})
 	return p
+}
+
+// listStoreCredentials returns the only variables that a process inherits.
+func listStoreCredentials() []string {
+	return []string{"AWS_ACCESS_KEY_ID=" + os.Getenv("AWS_ACCESS_KEY_ID"), "AWS_SECRET_ACCESS_KEY=" + os.Getenv("AWS_SECRET_ACCESS_KEY")}
 }
 
 // stop returns the exit status.
@@ -64,7 +69,7 @@ func runBivane(t *testing.T, directory string, arguments ...string) (string, err
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, launchertest.GetBinary(t), arguments...)
-	command.Dir, command.Env = directory, []string{}
+	command.Dir, command.Env = directory, listStoreCredentials()
 	output, err := command.CombinedOutput()
 	return string(output), err
 }

@@ -13,8 +13,9 @@ import (
 const (
 	// visitInterval separates two visits of one replica.
 	visitInterval = 4 * time.Second
-	// followerDelay is how long a follower leaves a closed document to its last owner, while that is available.
-	followerDelay = time.Minute
+	// followerDelay is how long a follower leaves a closed document to its last owner, while that is available. It doubles
+	// with each attempt, because the follower may not know that the duty is blocked.
+	followerDelay, maxDoublingCount = time.Minute, 6
 	// maxItemCount bounds the backlog. A scan of the catalog finds the other replicas when half of it is free.
 	maxItemCount = 1 << 16
 	// A step visits or scans up to stepSize replicas.
@@ -44,6 +45,7 @@ type item struct {
 	pendingSince, visitAt time.Duration
 	// followerSince starts followerDelay.
 	followerSince time.Duration
+	doublingCount uint8
 	// closedMask has the pending duties at the last visit, if the replica was then the owner of a closed document.
 	closedMask uint32
 }
@@ -149,8 +151,9 @@ func (b *backlog) visitItem(visited *item) bool {
 	if isLastOwner {
 		visited.closedMask = pendingMask
 	}
-	if (!hasOtherOwner || now >= visited.followerSince+followerDelay) && b.hasUnblockedDuty(pendingMask) && b.wakeCount < maxWakeCount {
-		visited.followerSince = now
+	isDue := !hasOtherOwner || now >= visited.followerSince+followerDelay<<visited.doublingCount
+	if isDue && b.hasUnblockedDuty(pendingMask) && b.wakeCount < maxWakeCount {
+		visited.followerSince, visited.doublingCount = now, min(visited.doublingCount+1, maxDoublingCount)
 		b.wakeCount++
 		b.scheduler.env.Admission.Defer(admission.Background, wakeCost, func() { b.wakeGroup(visited.key, func() { b.wakeCount-- }) })
 	}

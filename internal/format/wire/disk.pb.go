@@ -786,9 +786,9 @@ type ArchiveProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The document's seq at DutyMark.index.
 	Seq uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	// The log index of the last base, or 0, and DocumentState.logged_bytes at that index.
-	BaseIndex       uint64 `protobuf:"varint,2,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
-	BaseLoggedBytes uint64 `protobuf:"varint,3,opt,name=base_logged_bytes,json=baseLoggedBytes,proto3" json:"base_logged_bytes,omitempty"`
+	// The log index of the last base, or 0, and the DocumentState.logged_bytes at which a busy document gets the next.
+	BaseIndex     uint64 `protobuf:"varint,2,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	NextBaseBytes uint64 `protobuf:"varint,3,opt,name=next_base_bytes,json=nextBaseBytes,proto3" json:"next_base_bytes,omitempty"`
 	// The segments since the whole log was last uploaded.
 	SegmentCount uint32 `protobuf:"varint,4,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	// The histories that revivals have continued as this one.
@@ -841,9 +841,9 @@ func (x *ArchiveProgress) GetBaseIndex() uint64 {
 	return 0
 }
 
-func (x *ArchiveProgress) GetBaseLoggedBytes() uint64 {
+func (x *ArchiveProgress) GetNextBaseBytes() uint64 {
 	if x != nil {
-		return x.BaseLoggedBytes
+		return x.NextBaseBytes
 	}
 	return 0
 }
@@ -2119,12 +2119,12 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
 	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\x12(\n" +
 	"\x10pending_since_ms\x18\x05 \x01(\x03R\x0ependingSinceMs\x129\n" +
-	"\aarchive\x18\x06 \x01(\v2\x1f.bivane.disk.v1.ArchiveProgressR\aarchive\"\xcb\x01\n" +
+	"\aarchive\x18\x06 \x01(\v2\x1f.bivane.disk.v1.ArchiveProgressR\aarchive\"\xc7\x01\n" +
 	"\x0fArchiveProgress\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
-	"base_index\x18\x02 \x01(\x04R\tbaseIndex\x12*\n" +
-	"\x11base_logged_bytes\x18\x03 \x01(\x04R\x0fbaseLoggedBytes\x12#\n" +
+	"base_index\x18\x02 \x01(\x04R\tbaseIndex\x12&\n" +
+	"\x0fnext_base_bytes\x18\x03 \x01(\x04R\rnextBaseBytes\x12#\n" +
 	"\rsegment_count\x18\x04 \x01(\rR\fsegmentCount\x126\n" +
 	"\tancestors\x18\x05 \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\"\x8a\x01\n" +
 	"\rYjsCheckpoint\x12\x10\n" +

@@ -257,7 +257,7 @@ func (m *ArchiveProgress) CloneVT() *ArchiveProgress {
 	r := new(ArchiveProgress)
 	r.Seq = m.Seq
 	r.BaseIndex = m.BaseIndex
-	r.BaseLoggedBytes = m.BaseLoggedBytes
+	r.NextBaseBytes = m.NextBaseBytes
 	r.SegmentCount = m.SegmentCount
 	if rhs := m.Ancestors; rhs != nil {
 		tmpContainer := make([]*Ancestor, len(rhs))
@@ -1447,8 +1447,8 @@ func (m *ArchiveProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.BaseLoggedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseLoggedBytes))
+	if m.NextBaseBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBaseBytes))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -2945,8 +2945,8 @@ func (m *ArchiveProgress) SizeVT() (n int) {
 	if m.BaseIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseIndex))
 	}
-	if m.BaseLoggedBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseLoggedBytes))
+	if m.NextBaseBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextBaseBytes))
 	}
 	if m.SegmentCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SegmentCount))
@@ -5336,9 +5336,9 @@ func (m *ArchiveProgress) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoggedBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBaseBytes", wireType)
 			}
-			m.BaseLoggedBytes = 0
+			m.NextBaseBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5348,7 +5348,7 @@ func (m *ArchiveProgress) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BaseLoggedBytes |= uint64(b&0x7F) << shift
+				m.NextBaseBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

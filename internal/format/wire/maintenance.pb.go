@@ -223,8 +223,10 @@ type MaintenanceResult struct {
 	// For list_sites: the node's wire format, which determines the fields of a document. Earlier releases omit it.
 	WireVersion uint32 `protobuf:"varint,4,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
 	// For list_sites: why the home shards may not list every document, or empty.
-	ListingGap    string         `protobuf:"bytes,5,opt,name=listing_gap,json=listingGap,proto3" json:"listing_gap,omitempty"`
-	Salvage       *SalvageResult `protobuf:"bytes,6,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	ListingGap string         `protobuf:"bytes,5,opt,name=listing_gap,json=listingGap,proto3" json:"listing_gap,omitempty"`
+	Salvage    *SalvageResult `protobuf:"bytes,6,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	// For list_sites.
+	ClusterId     uint64 `protobuf:"fixed64,340,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *MaintenanceResult) GetSalvage() *SalvageResult {
 		return x.Salvage
 	}
 	return nil
+}
+
+func (x *MaintenanceResult) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 // Inspection finds out whether a group has lost its quorum permanently.
@@ -787,7 +796,7 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\asalvage\x18\x06 \x01(\v2\x17.bivane.wire.v1.SalvageH\x00R\asalvage\x12\x1d\n" +
 	"\n" +
 	"entry_site\x18\x05 \x01(\tR\tentrySiteB\v\n" +
-	"\toperation\"\x95\x02\n" +
+	"\toperation\"\xb5\x02\n" +
 	"\x11MaintenanceResult\x124\n" +
 	"\bresponse\x18\x01 \x01(\v2\x18.bivane.wire.v1.ResponseR\bresponse\x127\n" +
 	"\tdiagnosis\x18\x02 \x01(\v2\x19.bivane.wire.v1.DiagnosisR\tdiagnosis\x12\x14\n" +
@@ -795,7 +804,9 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\fwire_version\x18\x04 \x01(\rR\vwireVersion\x12\x1f\n" +
 	"\vlisting_gap\x18\x05 \x01(\tR\n" +
 	"listingGap\x127\n" +
-	"\asalvage\x18\x06 \x01(\v2\x1d.bivane.wire.v1.SalvageResultR\asalvage\"T\n" +
+	"\asalvage\x18\x06 \x01(\v2\x1d.bivane.wire.v1.SalvageResultR\asalvage\x12\x1e\n" +
+	"\n" +
+	"cluster_id\x18\xd4\x02 \x01(\x06R\tclusterId\"T\n" +
 	"\n" +
 	"Inspection\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x16\n" +

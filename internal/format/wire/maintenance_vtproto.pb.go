@@ -89,6 +89,7 @@ func (m *MaintenanceResult) CloneVT() *MaintenanceResult {
 	r.WireVersion = m.WireVersion
 	r.ListingGap = m.ListingGap
 	r.Salvage = m.Salvage.CloneVT()
+	r.ClusterId = m.ClusterId
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -425,6 +426,14 @@ func (m *MaintenanceResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.Salvage != nil {
 		size, err := m.Salvage.MarshalToSizedBufferVT(dAtA[:i])
@@ -1002,6 +1011,9 @@ func (m *MaintenanceResult) SizeVT() (n int) {
 	if m.Salvage != nil {
 		l = m.Salvage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClusterId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1659,6 +1671,16 @@ func (m *MaintenanceResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 340:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

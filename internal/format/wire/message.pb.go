@@ -75,6 +75,8 @@ type Message struct {
 	//	*Message_PayloadFragment
 	//	*Message_EarlyRead
 	//	*Message_WallTime
+	//	*Message_ArchiveCall
+	//	*Message_ArchiveResult
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -523,6 +525,24 @@ func (x *Message) GetWallTime() *WallTime {
 	return nil
 }
 
+func (x *Message) GetArchiveCall() *ArchiveCall {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ArchiveCall); ok {
+			return x.ArchiveCall
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetArchiveResult() *ArchiveResult {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ArchiveResult); ok {
+			return x.ArchiveResult
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -695,6 +715,14 @@ type Message_WallTime struct {
 	WallTime *WallTime `protobuf:"bytes,90,opt,name=wall_time,json=wallTime,proto3,oneof"`
 }
 
+type Message_ArchiveCall struct {
+	ArchiveCall *ArchiveCall `protobuf:"bytes,340,opt,name=archive_call,json=archiveCall,proto3,oneof"`
+}
+
+type Message_ArchiveResult struct {
+	ArchiveResult *ArchiveResult `protobuf:"bytes,341,opt,name=archive_result,json=archiveResult,proto3,oneof"`
+}
+
 func (*Message_Raft) isMessage_Body() {}
 
 func (*Message_Request) isMessage_Body() {}
@@ -778,6 +806,10 @@ func (*Message_PayloadFragment) isMessage_Body() {}
 func (*Message_EarlyRead) isMessage_Body() {}
 
 func (*Message_WallTime) isMessage_Body() {}
+
+func (*Message_ArchiveCall) isMessage_Body() {}
+
+func (*Message_ArchiveResult) isMessage_Body() {}
 
 // Routed carries a call through the overlay to a ring position, and its reply back.
 type Routed struct {
@@ -1176,7 +1208,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xed\x14\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xf9\x15\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1232,7 +1264,9 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\x10payload_fragment\x18+ \x01(\v2\x1f.bivane.wire.v1.PayloadFragmentH\x00R\x0fpayloadFragment\x12:\n" +
 	"\n" +
 	"early_read\x18- \x01(\v2\x19.bivane.wire.v1.EarlyReadH\x00R\tearlyRead\x127\n" +
-	"\twall_time\x18Z \x01(\v2\x18.bivane.wire.v1.WallTimeH\x00R\bwallTimeB\x06\n" +
+	"\twall_time\x18Z \x01(\v2\x18.bivane.wire.v1.WallTimeH\x00R\bwallTime\x12A\n" +
+	"\farchive_call\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.ArchiveCallH\x00R\varchiveCall\x12G\n" +
+	"\x0earchive_result\x18\xd5\x02 \x01(\v2\x1d.bivane.wire.v1.ArchiveResultH\x00R\rarchiveResultB\x06\n" +
 	"\x04body\"\x84\x02\n" +
 	"\x06Routed\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x1b\n" +
@@ -1320,7 +1354,9 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*ShardSurvey)(nil),       // 40: bivane.wire.v1.ShardSurvey
 	(*ContentChunk)(nil),      // 41: bivane.wire.v1.ContentChunk
 	(*EarlyRead)(nil),         // 42: bivane.wire.v1.EarlyRead
-	(*Node)(nil),              // 43: bivane.wire.v1.Node
+	(*ArchiveCall)(nil),       // 43: bivane.wire.v1.ArchiveCall
+	(*ArchiveResult)(nil),     // 44: bivane.wire.v1.ArchiveResult
+	(*Node)(nil),              // 45: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	8,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1365,14 +1401,16 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	7,  // 39: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
 	42, // 40: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
 	2,  // 41: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	0,  // 42: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	43, // 43: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	5,  // 44: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	43, // 42: bivane.wire.v1.Message.archive_call:type_name -> bivane.wire.v1.ArchiveCall
+	44, // 43: bivane.wire.v1.Message.archive_result:type_name -> bivane.wire.v1.ArchiveResult
+	0,  // 44: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	45, // 45: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	5,  // 46: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1380,6 +1418,7 @@ func file_bivane_wire_v1_message_proto_init() {
 	if File_bivane_wire_v1_message_proto != nil {
 		return
 	}
+	file_bivane_wire_v1_archive_proto_init()
 	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_maintenance_proto_init()
 	file_bivane_wire_v1_migration_proto_init()
@@ -1432,6 +1471,8 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_PayloadFragment)(nil),
 		(*Message_EarlyRead)(nil),
 		(*Message_WallTime)(nil),
+		(*Message_ArchiveCall)(nil),
+		(*Message_ArchiveResult)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -114,6 +114,7 @@ const (
 	ErrorCode_ERROR_CODE_MISSING_YJS_DEPENDENCY ErrorCode = 41
 	ErrorCode_ERROR_CODE_UPGRADE_PENDING        ErrorCode = 380
 	ErrorCode_ERROR_CODE_INVALID_CURSOR         ErrorCode = 381
+	ErrorCode_ERROR_CODE_HISTORY_EXPIRED        ErrorCode = 340
 )
 
 // Enum value maps for ErrorCode.
@@ -145,6 +146,7 @@ var (
 		41:  "ERROR_CODE_MISSING_YJS_DEPENDENCY",
 		380: "ERROR_CODE_UPGRADE_PENDING",
 		381: "ERROR_CODE_INVALID_CURSOR",
+		340: "ERROR_CODE_HISTORY_EXPIRED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":            0,
@@ -173,6 +175,7 @@ var (
 		"ERROR_CODE_MISSING_YJS_DEPENDENCY": 41,
 		"ERROR_CODE_UPGRADE_PENDING":        380,
 		"ERROR_CODE_INVALID_CURSOR":         381,
+		"ERROR_CODE_HISTORY_EXPIRED":        340,
 	}
 )
 
@@ -305,6 +308,7 @@ type Request struct {
 	//	*Request_Summarize
 	//	*Request_ListDocuments
 	//	*Request_ReadChanges
+	//	*Request_HistoryRead
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -612,6 +616,15 @@ func (x *Request) GetReadChanges() *ReadChanges {
 	return nil
 }
 
+func (x *Request) GetHistoryRead() *HistoryRead {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_HistoryRead); ok {
+			return x.HistoryRead
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -684,6 +697,10 @@ type Request_ReadChanges struct {
 	ReadChanges *ReadChanges `protobuf:"bytes,383,opt,name=read_changes,json=readChanges,proto3,oneof"`
 }
 
+type Request_HistoryRead struct {
+	HistoryRead *HistoryRead `protobuf:"bytes,340,opt,name=history_read,json=historyRead,proto3,oneof"`
+}
+
 func (*Request_Append) isRequest_Operation() {}
 
 func (*Request_Read) isRequest_Operation() {}
@@ -717,6 +734,8 @@ func (*Request_Summarize) isRequest_Operation() {}
 func (*Request_ListDocuments) isRequest_Operation() {}
 
 func (*Request_ReadChanges) isRequest_Operation() {}
+
+func (*Request_HistoryRead) isRequest_Operation() {}
 
 // EarlyRead takes a read to the owner through a voter of the home shard, while its router looks the owner up.
 type EarlyRead struct {
@@ -1369,6 +1388,267 @@ func (x *Read) GetBackup() *Backup {
 	return nil
 }
 
+// HistoryRead asks for a page of the document as it was at at_seq or else at at_time_ms, or for its versions. The
+// owner answers it with a HistoryHead. It needs cluster version 5.
+type HistoryRead struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	AtSeq    *uint64                `protobuf:"varint,1,opt,name=at_seq,json=atSeq,proto3,oneof" json:"at_seq,omitempty"`
+	AtTimeMs int64                  `protobuf:"varint,2,opt,name=at_time_ms,json=atTimeMs,proto3" json:"at_time_ms,omitempty"`
+	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// Most edits or versions to return.
+	Limit         *uint32 `protobuf:"varint,4,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	ListsVersions bool    `protobuf:"varint,5,opt,name=lists_versions,json=listsVersions,proto3" json:"lists_versions,omitempty"`
+	// If not 0, only the versions below this seq are listed.
+	Before        uint64 `protobuf:"varint,6,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRead) Reset() {
+	*x = HistoryRead{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRead) ProtoMessage() {}
+
+func (x *HistoryRead) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRead.ProtoReflect.Descriptor instead.
+func (*HistoryRead) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryRead) GetAtSeq() uint64 {
+	if x != nil && x.AtSeq != nil {
+		return *x.AtSeq
+	}
+	return 0
+}
+
+func (x *HistoryRead) GetAtTimeMs() int64 {
+	if x != nil {
+		return x.AtTimeMs
+	}
+	return 0
+}
+
+func (x *HistoryRead) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *HistoryRead) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *HistoryRead) GetListsVersions() bool {
+	if x != nil {
+		return x.ListsVersions
+	}
+	return false
+}
+
+func (x *HistoryRead) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+// HistoryHead is the owner's confirmed state. Unless is_in_log is set, the archive has what the HistoryRead needs.
+type HistoryHead struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Seq       uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Owner     string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	HistoryId uint64                 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Flags     uint32                 `protobuf:"varint,5,opt,name=flags,proto3" json:"flags,omitempty"`
+	// The time of the last change.
+	TimeMs int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The requested version, unless only the archive can tell it from its time.
+	AtSeq *uint64 `protobuf:"varint,7,opt,name=at_seq,json=atSeq,proto3,oneof" json:"at_seq,omitempty"`
+	// An ordinary read gives the version.
+	IsInLog       bool        `protobuf:"varint,8,opt,name=is_in_log,json=isInLog,proto3" json:"is_in_log,omitempty"`
+	Ancestors     []*Ancestor `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryHead) Reset() {
+	*x = HistoryHead{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryHead) ProtoMessage() {}
+
+func (x *HistoryHead) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryHead.ProtoReflect.Descriptor instead.
+func (*HistoryHead) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HistoryHead) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *HistoryHead) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetFlags() uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetAtSeq() uint64 {
+	if x != nil && x.AtSeq != nil {
+		return *x.AtSeq
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetIsInLog() bool {
+	if x != nil {
+		return x.IsInLog
+	}
+	return false
+}
+
+func (x *HistoryHead) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+// Version is an edit after which editing paused, and the sorted subjects of the edits since the previous version.
+type Version struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Subjects      []string               `protobuf:"bytes,3,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Version) Reset() {
+	*x = Version{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Version) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Version) ProtoMessage() {}
+
+func (x *Version) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Version.ProtoReflect.Descriptor instead.
+func (*Version) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Version) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Version) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Version) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
 // CachedContent locates the first gap in the cache of a reader. It only saves transfers, so the receiver
 // ignores it unless the document has this history and this snapshot.
 type CachedContent struct {
@@ -1388,7 +1668,7 @@ type CachedContent struct {
 
 func (x *CachedContent) Reset() {
 	*x = CachedContent{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1680,7 @@ func (x *CachedContent) String() string {
 func (*CachedContent) ProtoMessage() {}
 
 func (x *CachedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1693,7 @@ func (x *CachedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedContent.ProtoReflect.Descriptor instead.
 func (*CachedContent) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CachedContent) GetHistoryId() uint64 {
@@ -1469,7 +1749,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1761,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1774,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fragment) GetOffset() uint64 {
@@ -1534,7 +1814,7 @@ type ContentChunk struct {
 
 func (x *ContentChunk) Reset() {
 	*x = ContentChunk{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1826,7 @@ func (x *ContentChunk) String() string {
 func (*ContentChunk) ProtoMessage() {}
 
 func (x *ContentChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1839,7 @@ func (x *ContentChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChunk.ProtoReflect.Descriptor instead.
 func (*ContentChunk) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ContentChunk) GetTransferId() uint64 {
@@ -1635,7 +1915,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1927,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1940,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -1712,7 +1992,7 @@ type SnapshotBase struct {
 
 func (x *SnapshotBase) Reset() {
 	*x = SnapshotBase{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +2004,7 @@ func (x *SnapshotBase) String() string {
 func (*SnapshotBase) ProtoMessage() {}
 
 func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +2017,7 @@ func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBase.ProtoReflect.Descriptor instead.
 func (*SnapshotBase) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotBase) GetSeq() uint64 {
@@ -1766,7 +2046,7 @@ type CompactionSource struct {
 
 func (x *CompactionSource) Reset() {
 	*x = CompactionSource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +2058,7 @@ func (x *CompactionSource) String() string {
 func (*CompactionSource) ProtoMessage() {}
 
 func (x *CompactionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +2071,7 @@ func (x *CompactionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
 func (*CompactionSource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CompactionSource) GetSnapshotIndex() uint64 {
@@ -1819,7 +2099,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2111,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2124,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Create) GetCompletesId() bool {
@@ -1863,7 +2143,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2155,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2168,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 // Locate returns the location record, confirmed by the owner.
@@ -1900,7 +2180,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2192,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2205,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 // Move moves the document to a site on an operator's command.
@@ -1938,7 +2218,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2230,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2243,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Move) GetSite() string {
@@ -1984,7 +2264,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2276,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2289,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Relocate) GetReplicaId() uint64 {
@@ -2053,7 +2333,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2345,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2358,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -2155,7 +2435,7 @@ type VerifiedShardCommand struct {
 
 func (x *VerifiedShardCommand) Reset() {
 	*x = VerifiedShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2447,7 @@ func (x *VerifiedShardCommand) String() string {
 func (*VerifiedShardCommand) ProtoMessage() {}
 
 func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2460,7 @@ func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VerifiedShardCommand) GetUpdates() []*VerifiedShardCommand_Update {
@@ -2207,7 +2487,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2499,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2512,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -2254,7 +2534,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2546,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2559,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -2305,7 +2585,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2597,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2610,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -2385,7 +2665,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2677,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2690,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -2433,7 +2713,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2725,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2738,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -2499,7 +2779,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2791,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2804,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -2564,7 +2844,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2856,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2869,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -2662,7 +2942,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2954,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2967,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -2749,14 +3029,16 @@ type Restore struct {
 	PartCount uint32        `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	Part      *DocumentPart `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`
 	// Random for each run of the command, so that the owner recognizes a retry. 0 matches no run.
-	RunId         uint64 `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	RunId uint64 `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// A client copies a document, which must not replace a lost one. It needs cluster version 5.
+	IsCopy        bool `protobuf:"varint,340,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +3050,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +3063,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -2817,6 +3099,13 @@ func (x *Restore) GetRunId() uint64 {
 		return x.RunId
 	}
 	return 0
+}
+
+func (x *Restore) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
 }
 
 // Response answers a Request.
@@ -2876,13 +3165,17 @@ type Response struct {
 	// For Backup, with the last windows.
 	ParkedUpdates []*ParkedUpdate `protobuf:"bytes,71,rep,name=parked_updates,json=parkedUpdates,proto3" json:"parked_updates,omitempty"`
 	SummaryPage   *SummaryPage    `protobuf:"bytes,380,opt,name=summary_page,json=summaryPage,proto3" json:"summary_page,omitempty"`
+	// For HistoryRead: the owner's answer, and then the gateway's unless that has a page.
+	HistoryHead   *HistoryHead `protobuf:"bytes,340,opt,name=history_head,json=historyHead,proto3" json:"history_head,omitempty"`
+	Versions      []*Version   `protobuf:"bytes,341,rep,name=versions,proto3" json:"versions,omitempty"`
+	MoreVersions  bool         `protobuf:"varint,342,opt,name=more_versions,json=moreVersions,proto3" json:"more_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3187,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3200,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Response) GetError() *Error {
@@ -3113,6 +3406,27 @@ func (x *Response) GetSummaryPage() *SummaryPage {
 	return nil
 }
 
+func (x *Response) GetHistoryHead() *HistoryHead {
+	if x != nil {
+		return x.HistoryHead
+	}
+	return nil
+}
+
+func (x *Response) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Response) GetMoreVersions() bool {
+	if x != nil {
+		return x.MoreVersions
+	}
+	return false
+}
+
 // Ack acknowledges count consecutive edits with consecutive seqs.
 type Ack struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3129,7 +3443,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3455,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3468,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -3215,7 +3529,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3541,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3554,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -3296,7 +3610,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3622,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3635,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -3368,7 +3682,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3694,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3707,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -3499,7 +3813,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3825,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3838,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -3598,7 +3912,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3924,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3937,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -3728,7 +4042,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +4054,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +4067,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -3832,7 +4146,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +4158,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +4171,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -3913,7 +4227,7 @@ type VerifiedShardCommand_Update struct {
 
 func (x *VerifiedShardCommand_Update) Reset() {
 	*x = VerifiedShardCommand_Update{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4239,7 @@ func (x *VerifiedShardCommand_Update) String() string {
 func (*VerifiedShardCommand_Update) ProtoMessage() {}
 
 func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4252,7 @@ func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand_Update.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand_Update) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20, 0}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *VerifiedShardCommand_Update) GetKey() string {
@@ -3959,7 +4273,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\x9e\f\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xe1\f\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -4004,7 +4318,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x11publish_summaries\x18\xfc\x02 \x01(\v2 .bivane.wire.v1.PublishSummariesH\x00R\x10publishSummaries\x12:\n" +
 	"\tsummarize\x18\xfd\x02 \x01(\v2\x19.bivane.wire.v1.SummarizeH\x00R\tsummarize\x12G\n" +
 	"\x0elist_documents\x18\xfe\x02 \x01(\v2\x1d.bivane.wire.v1.ListDocumentsH\x00R\rlistDocuments\x12A\n" +
-	"\fread_changes\x18\xff\x02 \x01(\v2\x1b.bivane.wire.v1.ReadChangesH\x00R\vreadChangesB\v\n" +
+	"\fread_changes\x18\xff\x02 \x01(\v2\x1b.bivane.wire.v1.ReadChangesH\x00R\vreadChanges\x12A\n" +
+	"\fhistory_read\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryReadH\x00R\vhistoryReadB\v\n" +
 	"\toperation\"\x9e\x01\n" +
 	"\tEarlyRead\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12$\n" +
@@ -4069,7 +4384,33 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"transferId\x125\n" +
 	"\x06cached\x18\x16 \x01(\v2\x1d.bivane.wire.v1.CachedContentR\x06cached\x12.\n" +
 	"\x06backup\x18\x17 \x01(\v2\x16.bivane.wire.v1.BackupR\x06backupB\b\n" +
-	"\x06_limit\"\xc2\x01\n" +
+	"\x06_limit\"\xcc\x01\n" +
+	"\vHistoryRead\x12\x1a\n" +
+	"\x06at_seq\x18\x01 \x01(\x04H\x00R\x05atSeq\x88\x01\x01\x12\x1c\n" +
+	"\n" +
+	"at_time_ms\x18\x02 \x01(\x03R\batTimeMs\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x19\n" +
+	"\x05limit\x18\x04 \x01(\rH\x01R\x05limit\x88\x01\x01\x12%\n" +
+	"\x0elists_versions\x18\x05 \x01(\bR\rlistsVersions\x12\x16\n" +
+	"\x06before\x18\x06 \x01(\x04R\x06beforeB\t\n" +
+	"\a_at_seqB\b\n" +
+	"\x06_limit\"\x94\x02\n" +
+	"\vHistoryHead\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\x12\x14\n" +
+	"\x05flags\x18\x05 \x01(\rR\x05flags\x12\x17\n" +
+	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x1a\n" +
+	"\x06at_seq\x18\a \x01(\x04H\x00R\x05atSeq\x88\x01\x01\x12\x1a\n" +
+	"\tis_in_log\x18\b \x01(\bR\aisInLog\x126\n" +
+	"\tancestors\x18\t \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestorsB\t\n" +
+	"\a_at_seq\"P\n" +
+	"\aVersion\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1a\n" +
+	"\bsubjects\x18\x03 \x03(\tR\bsubjects\"\xc2\x01\n" +
 	"\rCachedContent\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12%\n" +
@@ -4174,7 +4515,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\vexpired_seq\x18\x15 \x01(\x04R\n" +
 	"expiredSeq\x12.\n" +
 	"\x13expired_request_seq\x18\x16 \x01(\x04R\x11expiredRequestSeq\x12C\n" +
-	"\x0eparked_updates\x18\x17 \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\"\xaf\x01\n" +
+	"\x0eparked_updates\x18\x17 \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\"\xc9\x01\n" +
 	"\aRestore\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x1d\n" +
@@ -4183,7 +4524,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\xd9\t\n" +
+	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xf6\n" +
+	"\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -4224,7 +4567,10 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x10is_part_repeated\x18; \x01(\bR\x0eisPartRepeated\x12\x1b\n" +
 	"\tis_parked\x18F \x01(\bR\bisParked\x12C\n" +
 	"\x0eparked_updates\x18G \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\x12?\n" +
-	"\fsummary_page\x18\xfc\x02 \x01(\v2\x1b.bivane.wire.v1.SummaryPageR\vsummaryPage\"\xa0\x01\n" +
+	"\fsummary_page\x18\xfc\x02 \x01(\v2\x1b.bivane.wire.v1.SummaryPageR\vsummaryPage\x12?\n" +
+	"\fhistory_head\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryHeadR\vhistoryHead\x124\n" +
+	"\bversions\x18\xd5\x02 \x03(\v2\x17.bivane.wire.v1.VersionR\bversions\x12$\n" +
+	"\rmore_versions\x18\xd6\x02 \x01(\bR\fmoreVersions\"\xa0\x01\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
@@ -4310,7 +4656,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +
 	"\x1aDOCUMENT_FLAG_KEEP_DELETED\x10\x02\x12\x1c\n" +
-	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xb3\x06\n" +
+	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xd4\x06\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +
@@ -4338,7 +4684,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x1dERROR_CODE_INVALID_YJS_UPDATE\x10(\x12%\n" +
 	"!ERROR_CODE_MISSING_YJS_DEPENDENCY\x10)\x12\x1f\n" +
 	"\x1aERROR_CODE_UPGRADE_PENDING\x10\xfc\x02\x12\x1e\n" +
-	"\x19ERROR_CODE_INVALID_CURSOR\x10\xfd\x02*7\n" +
+	"\x19ERROR_CODE_INVALID_CURSOR\x10\xfd\x02\x12\x1f\n" +
+	"\x1aERROR_CODE_HISTORY_EXPIRED\x10\xd4\x02*7\n" +
 	"\x04Tier\x12\x10\n" +
 	"\fTIER_GATEWAY\x10\x00\x12\r\n" +
 	"\tTIER_SITE\x10\x01\x12\x0e\n" +
@@ -4358,7 +4705,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),                   // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),                      // 1: bivane.wire.v1.ErrorCode
@@ -4371,118 +4718,125 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*SnapshotGuard)(nil),               // 8: bivane.wire.v1.SnapshotGuard
 	(*CompactedSize)(nil),               // 9: bivane.wire.v1.CompactedSize
 	(*Read)(nil),                        // 10: bivane.wire.v1.Read
-	(*CachedContent)(nil),               // 11: bivane.wire.v1.CachedContent
-	(*Fragment)(nil),                    // 12: bivane.wire.v1.Fragment
-	(*ContentChunk)(nil),                // 13: bivane.wire.v1.ContentChunk
-	(*Snapshot)(nil),                    // 14: bivane.wire.v1.Snapshot
-	(*SnapshotBase)(nil),                // 15: bivane.wire.v1.SnapshotBase
-	(*CompactionSource)(nil),            // 16: bivane.wire.v1.CompactionSource
-	(*Create)(nil),                      // 17: bivane.wire.v1.Create
-	(*Delete)(nil),                      // 18: bivane.wire.v1.Delete
-	(*Locate)(nil),                      // 19: bivane.wire.v1.Locate
-	(*Move)(nil),                        // 20: bivane.wire.v1.Move
-	(*Relocate)(nil),                    // 21: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),                // 22: bivane.wire.v1.ShardCommand
-	(*VerifiedShardCommand)(nil),        // 23: bivane.wire.v1.VerifiedShardCommand
-	(*ShardRead)(nil),                   // 24: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),              // 25: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil),          // 26: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),                   // 27: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),                // 28: bivane.wire.v1.ShardListing
-	(*Backup)(nil),                      // 29: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),               // 30: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),                // 31: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),                     // 32: bivane.wire.v1.Restore
-	(*Response)(nil),                    // 33: bivane.wire.v1.Response
-	(*Ack)(nil),                         // 34: bivane.wire.v1.Ack
-	(*Edit)(nil),                        // 35: bivane.wire.v1.Edit
-	(*Ancestor)(nil),                    // 36: bivane.wire.v1.Ancestor
-	(*Page)(nil),                        // 37: bivane.wire.v1.Page
-	(*Location)(nil),                    // 38: bivane.wire.v1.Location
-	(*Error)(nil),                       // 39: bivane.wire.v1.Error
-	(*Interest)(nil),                    // 40: bivane.wire.v1.Interest
-	(*Delivery)(nil),                    // 41: bivane.wire.v1.Delivery
-	(*VerifiedShardCommand_Update)(nil), // 42: bivane.wire.v1.VerifiedShardCommand.Update
-	(*PublishSummaries)(nil),            // 43: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),                   // 44: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),               // 45: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),                 // 46: bivane.wire.v1.ReadChanges
-	(*Node)(nil),                        // 47: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),                 // 48: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),                      // 49: bivane.wire.v1.Record
-	(*Summary)(nil),                     // 50: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),                 // 51: bivane.wire.v1.SummaryPage
+	(*HistoryRead)(nil),                 // 11: bivane.wire.v1.HistoryRead
+	(*HistoryHead)(nil),                 // 12: bivane.wire.v1.HistoryHead
+	(*Version)(nil),                     // 13: bivane.wire.v1.Version
+	(*CachedContent)(nil),               // 14: bivane.wire.v1.CachedContent
+	(*Fragment)(nil),                    // 15: bivane.wire.v1.Fragment
+	(*ContentChunk)(nil),                // 16: bivane.wire.v1.ContentChunk
+	(*Snapshot)(nil),                    // 17: bivane.wire.v1.Snapshot
+	(*SnapshotBase)(nil),                // 18: bivane.wire.v1.SnapshotBase
+	(*CompactionSource)(nil),            // 19: bivane.wire.v1.CompactionSource
+	(*Create)(nil),                      // 20: bivane.wire.v1.Create
+	(*Delete)(nil),                      // 21: bivane.wire.v1.Delete
+	(*Locate)(nil),                      // 22: bivane.wire.v1.Locate
+	(*Move)(nil),                        // 23: bivane.wire.v1.Move
+	(*Relocate)(nil),                    // 24: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),                // 25: bivane.wire.v1.ShardCommand
+	(*VerifiedShardCommand)(nil),        // 26: bivane.wire.v1.VerifiedShardCommand
+	(*ShardRead)(nil),                   // 27: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),              // 28: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil),          // 29: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),                   // 30: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),                // 31: bivane.wire.v1.ShardListing
+	(*Backup)(nil),                      // 32: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),               // 33: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),                // 34: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),                     // 35: bivane.wire.v1.Restore
+	(*Response)(nil),                    // 36: bivane.wire.v1.Response
+	(*Ack)(nil),                         // 37: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 38: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 39: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 40: bivane.wire.v1.Page
+	(*Location)(nil),                    // 41: bivane.wire.v1.Location
+	(*Error)(nil),                       // 42: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 43: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 44: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 45: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 46: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 47: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 48: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 49: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 50: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 51: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 52: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 53: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 54: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
 	10, // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
-	14, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	17, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	18, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	19, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	20, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	22, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	24, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	25, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	27, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	32, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	21, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	43, // 13: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	44, // 14: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	45, // 15: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	46, // 16: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
-	3,  // 17: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
-	9,  // 18: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	8,  // 19: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
-	6,  // 20: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
-	15, // 21: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	40, // 22: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	11, // 23: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	29, // 24: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	37, // 25: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	12, // 26: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	39, // 27: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	16, // 28: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	15, // 29: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	47, // 30: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	48, // 31: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	48, // 32: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	48, // 33: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	49, // 34: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	50, // 35: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
-	42, // 36: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
-	26, // 37: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	48, // 38: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	30, // 39: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	14, // 40: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	35, // 41: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	7,  // 42: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	31, // 43: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	39, // 44: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	49, // 45: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	34, // 46: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	37, // 47: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	38, // 48: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	49, // 49: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	12, // 50: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	28, // 51: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	30, // 52: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	29, // 53: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	7,  // 54: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	51, // 55: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
-	14, // 56: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	35, // 57: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	49, // 58: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 59: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 60: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 61: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	37, // 62: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	39, // 63: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	17, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
+	20, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	21, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	22, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	23, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	25, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	27, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	28, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	30, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	35, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	24, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	46, // 13: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	47, // 14: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	48, // 15: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	49, // 16: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	11, // 17: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
+	3,  // 18: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
+	9,  // 19: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	8,  // 20: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
+	6,  // 21: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
+	18, // 22: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
+	43, // 23: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	14, // 24: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	32, // 25: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	39, // 26: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
+	40, // 27: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	15, // 28: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	42, // 29: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	19, // 30: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	18, // 31: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
+	50, // 32: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	51, // 33: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	51, // 34: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	51, // 35: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	52, // 36: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	53, // 37: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	45, // 38: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	29, // 39: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	51, // 40: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	33, // 41: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	17, // 42: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	38, // 43: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	7,  // 44: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	34, // 45: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	42, // 46: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	52, // 47: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	37, // 48: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	40, // 49: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	41, // 50: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	52, // 51: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	15, // 52: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	31, // 53: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	33, // 54: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	32, // 55: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	7,  // 56: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	54, // 57: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	12, // 58: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
+	13, // 59: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
+	17, // 60: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	38, // 61: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	52, // 62: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 63: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 64: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 65: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	40, // 66: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	42, // 67: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -4510,21 +4864,24 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_Summarize)(nil),
 		(*Request_ListDocuments)(nil),
 		(*Request_ReadChanges)(nil),
+		(*Request_HistoryRead)(nil),
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[2].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[5].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[7].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[26].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[27].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[34].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[8].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[9].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[29].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[30].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[37].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

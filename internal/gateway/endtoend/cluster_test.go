@@ -85,6 +85,11 @@ func requireReply(t testing.TB, node *launcher.Node, methodAndPath, body string,
 	require.Equal(t, expectedStatus, actual.StatusCode, "%s: %v", methodAndPath, actual.fields)
 	var expected map[string]any
 	require.NoError(t, json.Unmarshal([]byte(expectedFields), &expected))
+	edits, _ := actual.fields["edits"].([]any)
+	for _, edit := range edits {
+		require.Regexp(t, `^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z$`, edit.(map[string]any)["time"])
+		delete(edit.(map[string]any), "time")
+	}
 	require.Subset(t, actual.fields, expected, methodAndPath)
 	return actual
 }

@@ -29,15 +29,18 @@ var (
 
 func (c *call) createDocument() *protocol.Error {
 	response, failure := c.submitRequest(&wire.Request{Operation: &wire.Request_Create{Create: &wire.Create{}}})
-	if failure != nil {
-		return failure
+	if failure == nil {
+		c.writeCreated(response.Created)
 	}
+	return failure
+}
+
+func (c *call) writeCreated(isNew bool) {
 	status := http.StatusOK
-	if response.Created {
+	if isNew {
 		status = http.StatusCreated
 	}
-	writeJSON(c.response, status, createBody{ID: c.target.DocumentID, Created: response.Created})
-	return nil
+	writeJSON(c.response, status, createBody{ID: c.target.DocumentID, Created: isNew})
 }
 
 func (c *call) createWithGeneratedID() *protocol.Error {
@@ -130,11 +133,12 @@ func (c *call) readDocument() *protocol.Error {
 	if limit := query.getNumber("limit", 0); limit != nil {
 		read.Limit = new(uint32(min(*limit, math.MaxInt32)))
 	}
-	if query.failure != nil {
-		return query.failure
+	request, failure := c.buildReadRequest(read)
+	if failure != nil {
+		return failure
 	}
 	after := read.After
-	response, failure := c.submitRequest(&wire.Request{Operation: &wire.Request_Read{Read: read}})
+	response, failure := c.submitRequest(request)
 	if failure != nil {
 		return failure
 	}

@@ -51,7 +51,7 @@ type endpoint struct {
 
 var (
 	readEndpoint = endpoint{
-		permission: auth.Read, serve: (*call).readDocument, parameters: []string{"after", "limit", "known_seq"},
+		permission: auth.Read, serve: (*call).readDocument, parameters: []string{"after", "limit", "known_seq", "at_seq", "at_time"},
 	}
 	appendEndpoint = endpoint{
 		permission: auth.Write, serve: (*call).appendEdit, parameters: []string{"client_id", "client_seq", "expected_seq", "known_seq"}, hasBody: true,
@@ -67,7 +67,7 @@ var (
 // endpoints is indexed by the path after the document ID, and then by method.
 var endpoints = map[string]map[string]endpoint{
 	"": {
-		http.MethodPut:    {permission: auth.Write, serve: (*call).createDocument},
+		http.MethodPut:    {permission: auth.Write, serve: (*call).createOrCopy, parameters: []string{"copy_from", "at_seq"}},
 		http.MethodGet:    readEndpoint,
 		http.MethodHead:   readEndpoint,
 		http.MethodDelete: {permission: auth.Admin, serve: (*call).deleteDocument},
@@ -75,6 +75,7 @@ var endpoints = map[string]map[string]endpoint{
 	"/edits":    {http.MethodPost: appendEndpoint},
 	"/snapshot": {http.MethodPut: snapshotEndpoint},
 	"/location": {http.MethodGet: {permission: auth.Read, serve: (*call).locateDocument}},
+	"/versions": {http.MethodGet: {permission: auth.History, serve: (*call).listVersions, parameters: []string{"before", "limit"}}},
 	"/move":     {http.MethodPost: moveEndpoint},
 }
 

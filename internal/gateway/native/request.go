@@ -23,6 +23,9 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 	if request.GetStoreYjsUpdate() != nil || request.GetCompactYjsDocument() != nil {
 		return c.handleYjsRequest(id, request)
 	}
+	if request.GetCopy() != nil {
+		return c.handleCopy(id, request)
+	}
 	converted, permission, failure := convertRequest(request)
 	if failure == nil {
 		authorize := c.config.Verifier.Authorize
@@ -61,10 +64,11 @@ func (c *connection) startRequest(id uint32, start func(finish func())) error {
 
 func (c *connection) answerRequest(id uint32, response *wire.Response, finish func()) {
 	converted := &protocol.Response{
-		Error:    problem.FromWire(response.Error),
-		Route:    convert.Route(response.ForwardCount, response.LookupHops, response.RedirectCount),
-		Created:  response.Created,
-		Location: convert.Location(response.Location),
+		Error:       problem.FromWire(response.Error),
+		Route:       convert.Route(response.ForwardCount, response.LookupHops, response.RedirectCount),
+		Created:     response.Created,
+		Location:    convert.Location(response.Location),
+		VersionPage: convertVersions(response),
 	}
 	if response.DocumentId != "" {
 		converted.DocumentId = &response.DocumentId
@@ -110,8 +114,10 @@ func convertRequest(request *protocol.Request) (_ *wire.Request, _ auth.Permissi
 	}
 	switch operation := request.Operation.(type) {
 	case *protocol.Request_Read:
-		read := &wire.Read{After: operation.Read.After, Limit: operation.Read.Limit}
-		return &wire.Request{HistoryId: operation.Read.HistoryId, Operation: &wire.Request_Read{Read: read}}, auth.Read, nil
+		return convertRead(operation.Read)
+	case *protocol.Request_ListVersions:
+		read := &wire.HistoryRead{ListsVersions: true, Before: operation.ListVersions.Before, Limit: &operation.ListVersions.Limit}
+		return &wire.Request{Operation: &wire.Request_HistoryRead{HistoryRead: read}}, auth.History, nil
 	case *protocol.Request_Create:
 		return &wire.Request{RequestId: operation.Create.GetCreationId(), Operation: &wire.Request_Create{Create: &wire.Create{}}}, auth.Write, nil
 	case *protocol.Request_Locate:

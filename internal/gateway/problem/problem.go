@@ -36,6 +36,8 @@ var statusByCode = map[string]int{
 	protocol.CodeMoveRefused:         http.StatusConflict,
 	protocol.CodeUpgradePending:      http.StatusConflict,
 	protocol.CodeInvalidCursor:       http.StatusGone,
+	protocol.CodeAlreadyExists:       http.StatusConflict,
+	protocol.CodeHistoryExpired:      http.StatusGone,
 	protocol.CodeDeleted:             http.StatusGone,
 	protocol.CodeEditTooLarge:        http.StatusRequestEntityTooLarge,
 	protocol.CodeDocumentTooLarge:    http.StatusRequestEntityTooLarge,

@@ -13,15 +13,22 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/storage/objectstore"
 )
 
-const parentPollInterval = 200 * time.Millisecond
+const (
+	parentPollInterval   = 200 * time.Millisecond
+	archiveDirectoryName = "archive"
+)
 
 // Options are the flags of `bivane dev`. A count of 0 keeps what Directory was last run with.
 type Options struct {
 	Directory, SitesFile    string
 	SiteCount, NodesPerSite int
 	BasePort                int
+	// An empty ArchiveURL selects a directory in Directory.
+	ArchiveURL      string
+	ArchiveInterval time.Duration
 }
 
 // Run runs the cluster until ctx ends.
@@ -39,6 +46,15 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	layout, err := resolveLayout(options)
 	if err != nil {
 		return err
+	}
+	if options.ArchiveURL == "" {
+		path, err := filepath.Abs(filepath.Join(options.Directory, archiveDirectoryName))
+		if err != nil {
+			return err
+		}
+		options.ArchiveURL = objectstore.FormatDirectoryURL(path)
+	} else if _, err := objectstore.Open(ctx, options.ArchiveURL); err != nil {
+		return fmt.Errorf("--archive-url: %w", err)
 	}
 	if options.BasePort == 0 {
 		ports, err := launcher.ReservePorts(layout.countNodePorts() + 1)
@@ -62,6 +78,7 @@ func runCluster(ctx context.Context, executable string, options Options, layout 
 	cluster, err := launcher.New(launcher.Config{
 		Binary: binary, Directory: options.Directory, BasePort: options.BasePort,
 		Map: layout.buildMap(), NodeCounts: slices.Repeat([]int{layout.NodesPerSite}, len(layout.Sites)),
+		ArchiveURL: options.ArchiveURL, ArchiveInterval: options.ArchiveInterval,
 		OnProgress: func(message string) { fmt.Fprintln(output, message) },
 		OnExit: func(node *launcher.Node, cause error) {
 			if isReady.Load() && ctx.Err() == nil {

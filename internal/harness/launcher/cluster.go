@@ -39,6 +39,10 @@ type Config struct {
 	// FindCentralSite returns the index of the central_site of the nodes of a site. The placement "central" requires it.
 	FindCentralSite func(siteIndex int) int
 	ReplicaCount    int
+	// ArchiveURL, unless it is empty, makes archivers of the nodes at the sites that IsArchiverSite selects, or of all if that is nil.
+	ArchiveURL      string
+	IsArchiverSite  func(siteIndex int) bool
+	ArchiveInterval time.Duration
 	// Processors is the GOMAXPROCS of each node. 0 divides the machine among the nodes.
 	Processors int
 	// BasePort is the first of PortsPerNode ports for each node. 0 selects free ports on one host.

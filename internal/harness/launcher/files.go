@@ -110,6 +110,12 @@ func (n *Node) writeConfig() error {
 	if c.config.FindCentralSite != nil {
 		values["central_site"] = c.config.Map.Sites[c.config.FindCentralSite(n.SiteIndex)].Name
 	}
+	if c.config.ArchiveURL != "" && (c.config.IsArchiverSite == nil || c.config.IsArchiverSite(n.SiteIndex)) {
+		values["archive_url"] = c.config.ArchiveURL
+		if c.config.ArchiveInterval != 0 {
+			values["archive_interval"] = c.config.ArchiveInterval.String()
+		}
+	}
 	if c.config.HasClientTLS {
 		values["tls_cert_file"], values["tls_key_file"] = values["cert_file"], values["key_file"]
 	}

@@ -54,8 +54,10 @@ func classifyMessage(message *wire.Message) admission.Class {
 			return admission.Edit
 		}
 		return admission.Read
-	case *wire.Message_ContentChunk:
+	case *wire.Message_ContentChunk, *wire.Message_ArchiveResult:
 		return admission.Read
+	case *wire.Message_ArchiveCall:
+		return admission.Background
 	case *wire.Message_Chunk:
 		return admission.Move
 	default:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/node/fabric"
@@ -52,6 +53,9 @@ type Config struct {
 	StopTimeout                                            time.Duration
 	LogLevel, LogFormat                                    string
 	EmulationFile                                          string
+
+	ArchiveURL                                          string
+	ArchiveInterval, HistoryRetention, DeletedRetention time.Duration
 
 	// Reload loads the same file, variables and flags again. It is nil unless Load has returned the Config.
 	Reload func() (*Config, error)
@@ -96,6 +100,10 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 	keys.IntVar(&c.MemoryMB, "memory-mb", 0, "MiB of memory for the whole process (default: 1024, plus any increase of cache-mb)")
 	keys.IntVar(&c.MaxConnections, "max-connections", socket.DefaultMaxConnections, "limit on WebSocket connections")
 	keys.IntVar(&c.MessagesPerSecond, "messages-per-second", socket.DefaultMessagesPerSecond, "rate limit of a WebSocket connection")
+	keys.StringVar(&c.ArchiveURL, "archive-url", "", "s3://BUCKET/PREFIX or file:///PATH of the archive; it makes this node an archiver")
+	keys.DurationVar(&c.ArchiveInterval, "archive-interval", archive.DefaultInterval, "with archive-url: longest time before an edit is uploaded")
+	keys.DurationVar(&c.HistoryRetention, "history-retention", archive.DefaultHistoryRetention, "with archive-url: how long replaced content is kept")
+	keys.DurationVar(&c.DeletedRetention, "deleted-retention", archive.DefaultDeletedRetention, "with archive-url: how long a deleted document can be restored")
 	keys.StringVar(&c.Placement, "placement", "follow", "follow, or the benchmark baselines static and central")
 	keys.StringVar(&c.CentralSite, "central-site", "", "site that owns every document with central placement")
 	keys.DurationVar(&c.StopTimeout, "stop-timeout", 20*time.Second, "how long SIGTERM waits until stopping is safe")

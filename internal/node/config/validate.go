@@ -1,11 +1,15 @@
 package config
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/gateway/origin"
+	"github.com/bivane/fabric/internal/storage/objectstore"
 )
 
 const (
@@ -62,6 +66,13 @@ func (c *Config) validateKeys() (err error) {
 	if c.StopTimeout < 0 {
 		check("stop_timeout", fmt.Errorf("%v is negative", c.StopTimeout))
 	}
+	if c.ArchiveURL != "" {
+		_, urlError := objectstore.Open(context.Background(), c.ArchiveURL)
+		check("archive_url", urlError)
+	}
+	check("archive_interval", checkDuration(c.ArchiveInterval, archive.MinInterval))
+	check("history_retention", checkDuration(c.HistoryRetention, time.Second))
+	check("deleted_retention", checkDuration(c.DeletedRetention, time.Second))
 	check("log_level", checkOneOf(c.LogLevel, "debug", "info", "warn", "error"))
 	check("log_format", checkOneOf(c.LogFormat, "json", "text"))
 	return err
@@ -84,6 +95,13 @@ func checkOneOf[T comparable](value T, allowed ...T) error {
 func checkCount(value, minimum int) error {
 	if value < minimum || value > maxCount {
 		return fmt.Errorf("expected %d to %d, got %d", minimum, maxCount, value)
+	}
+	return nil
+}
+
+func checkDuration(value, minimum time.Duration) error {
+	if value < minimum {
+		return fmt.Errorf("expected at least %v, got %v", minimum, value)
 	}
 	return nil
 }

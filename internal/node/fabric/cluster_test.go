@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/baseline"
@@ -32,13 +33,16 @@ const (
 // cluster is two distant areas of four sites each. Documents move only on command.
 type cluster struct {
 	*testbed.Cluster
-	t testing.TB
+	t    testing.TB
+	seed uint64
 	// rttStep makes the RTTs within an area differ.
 	rttStep time.Duration
 	// replicaCount and maxReplicas are the settings of each node that starts from now on.
 	replicaCount, maxReplicas int
 	transferBytesPerSecond    int
 	startsUnfinalized         bool
+	// archiveConfig, if it has an interval, makes archivers of the nodes of archiverSiteIndexes.
+	archiveConfig archive.Config
 	// prepareFabric, unless it is nil, runs at each start of a node.
 	prepareFabric func(*fabric.Fabric, *host.Environment)
 }
@@ -61,7 +65,7 @@ func newSizedCluster(t *testing.T, siteCount, replicaCount int) *cluster {
 
 func startSites(c *cluster, siteCount int, areaRTT time.Duration) *cluster {
 	c.Cluster = testbed.New(testbed.Config{
-		World: world.Config{Seed: 1}, Sites: testbed.NewSites(2 * sitesPerArea),
+		World: world.Config{Seed: cmp.Or(c.seed, 1)}, Sites: testbed.NewSites(2 * sitesPerArea),
 		SiteRTT: func(a, b int) time.Duration {
 			if a/sitesPerArea == b/sitesPerArea {
 				return nearRTT
@@ -76,6 +80,7 @@ func startSites(c *cluster, siteCount int, areaRTT time.Duration) *cluster {
 		},
 		NewProgram: func(_ *world.Node, env *host.Environment) world.Program {
 			started := fabric.New(env, fabric.Config{
+				Archive: c.getArchiveConfig(env.Self),
 				Overlay: overlay.Config{Seeds: []string{"site0-0", "site4-0"}}, MaxReplicas: c.maxReplicas,
 				Placement: placement.Config{Policy: baseline.Static{}}, ReplicaCount: c.replicaCount, TransferBytesPerSecond: c.transferBytesPerSecond,
 				StartsUnfinalized: c.startsUnfinalized,

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/recovery"
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -56,6 +57,7 @@ type Config struct {
 	// StartsUnfinalized makes Initialize create a cluster that is in the middle of an upgrade. It is for simulations.
 	StartsUnfinalized bool
 	Observer          Observer
+	Archive           archive.Config
 }
 
 // The causes that Observer.OnOwnership reports.
@@ -113,6 +115,7 @@ type Fabric struct {
 	duties      *duty.Scheduler
 	querier     *listing.Querier
 	summaries   *listing.Server
+	archive     *archive.Archive
 
 	// health is the state of each peer that the protocol packages last heard of.
 	health        map[*link.Peer]peerHealth
@@ -176,6 +179,10 @@ func New(env *host.Environment, config Config) *Fabric {
 	}
 	f.querier, f.summaries = listing.NewQuerier(forListing), listing.NewServer(forListing)
 	f.duties.SetWorker(wire.Duty_DUTY_FEED, listing.NewPublisher(forListing))
+	f.archive = archive.New(archive.Dependencies{
+		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Engine: f.engine, Duties: f.duties, Service: f.sessions,
+		ReadHomeShard: f.directory.ReadHomeShard,
+	}, config.Archive)
 	f.initializer.Resume()
 	f.directory.FindForgottenReplicas(config.InitialShards)
 	f.directory.FollowRevivals(f.recovery.ResumeSurveys)
@@ -209,6 +216,7 @@ func (f *Fabric) updateLocalState() {
 // handleFinalization starts what needs the newest cluster version.
 func (f *Fabric) handleFinalization() {
 	f.duties.ReviewPolicies()
+	f.archive.ReviewClusterState()
 }
 
 func (f *Fabric) isFull() bool { return f.isDiskLow || f.hasMaxReplicas() }
@@ -321,7 +329,30 @@ func (f *Fabric) Statistics() Statistics {
 func (f *Fabric) Connections() host.ConnectionHandler { return f.links }
 
 // Service returns the clients' entry point, for use on the event loop.
-func (f *Fabric) Service() service.Service { return f.sessions }
+func (f *Fabric) Service() service.Service { return entryPoint{f.sessions, f} }
+
+// entryPoint passes each request of the gateway to the package that takes it to the owner.
+type entryPoint struct {
+	service.Service
+	fabric *Fabric
+}
+
+// Submit implements service.Service.
+func (p entryPoint) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
+	switch env := p.fabric.env; {
+	case (request.GetHistoryRead() != nil || request.GetRestore().GetIsCopy()) && !env.ClusterVersion.IsFinalized():
+		failure := cmp.Or(wiring{p.fabric}.CheckReady(),
+			wire.NewError(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "%v", env.ClusterVersion.CheckFeature("reading or copying a version")))
+		env.Clock.Schedule(0, func() { done(&wire.Response{Error: failure}) })
+	case request.GetHistoryRead() != nil:
+		p.fabric.archive.Reader.ReadHistory(documentID, request, done)
+	default:
+		p.Service.Submit(documentID, request, done)
+	}
+}
+
+// Archive returns the node's part of the archive.
+func (f *Fabric) Archive() *archive.Archive { return f.archive }
 
 // Links returns the node's links.
 func (f *Fabric) Links() *link.Manager { return f.links }

@@ -27,6 +27,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.sessions.HandlePresenceUpdate(from, message.Key, body.PresenceUpdate)
 	case *wire.Message_Revive:
 		w.maintenance.HandleRevive(from, message)
+	case *wire.Message_ArchiveCall:
+		w.archive.Server.HandleCall(from, message)
 	case *wire.Message_Salvage:
 		w.maintenance.HandleSalvage(from, message)
 	case *wire.Message_Signal:
@@ -176,6 +178,7 @@ func (w wiring) HandleTopologyChange() {
 func (w wiring) handleMembershipChange() {
 	w.recovery.HandleMembershipChange()
 	w.upgrade.ReviewProgress()
+	w.archive.ReviewClusterState()
 	w.repairer.HandleMembershipChange()
 	w.operations.ReviewDrain()
 }

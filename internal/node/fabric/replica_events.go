@@ -122,6 +122,9 @@ func (w wiring) HandleOwnerChange(replica *replication.Replica) {
 	if !location.IsShardKey(replica.Key()) {
 		w.maintenance.HandleOwnerChange(replica)
 		w.duties.HandleOwnerChange(replica)
+		if replica.Configuration().Deleted && !replica.IsPublished() {
+			w.archive.Uploader.HandleDeletion(replica)
+		}
 		w.directory.HandleOwnerChange(replica)
 	} else if !replica.IsPublished() && !location.IsMoving(replica.Configuration()) {
 		w.router.PushRecord(replica.Key(), replica.Record())
@@ -142,6 +145,7 @@ func (w wiring) HandleLeaderChange(replica *replication.Replica) { w.migrator.Up
 func (w wiring) HandleRecord(key string, record *wire.Record) {
 	w.router.HandleLocalRecord(key, record)
 	w.repairer.HandleRecord(key)
+	w.archive.HandleRecord(key, record)
 }
 
 // HandleRecoveryDemand implements replication.Handler.

@@ -63,6 +63,8 @@ func (w wiring) serveDocument(
 			reply = w.sessions.SubscribeSite(replica, from, interest, reply)
 		}
 		w.sessions.Cache().ServeSite(from, replica.Key(), request, split.Confirm, w.sessions.ReportEditorAbsence(replica.Key(), reply))
+	case *wire.Request_HistoryRead:
+		w.archive.Reader.ServeOwner(replica, split, operation.HistoryRead, reply)
 	case *wire.Request_Snapshot:
 		split.WriteSnapshot(operation.Snapshot, reply)
 	case *wire.Request_Restore:
@@ -241,7 +243,16 @@ func (w wiring) CreateDocument(creation routing.Creation, done func(*wire.Record
 
 // ResolveLoss implements routing.Handler.
 func (w wiring) ResolveLoss(key string, known, registered *wire.Record, replacer *wire.Request, done func(*wire.Record, *wire.Error)) {
-	w.maintenance.ResolveLoss(directory.Loss{Key: key, Registered: registered, Newest: known, RequestID: replacer.GetRequestId()}, replacer, done)
+	if replacer.GetRestore().GetIsCopy() {
+		replacer = nil
+	}
+	w.maintenance.ResolveLoss(directory.Loss{Key: key, Registered: registered, Newest: known, RequestID: replacer.GetRequestId()}, replacer,
+		func(record *wire.Record, failure *wire.Error) {
+			if replacer.GetDelete() != nil {
+				w.archive.HandleRecord(key, record) // A lost document has no replica that would archive its tombstone.
+			}
+			done(record, failure)
+		})
 }
 
 // HandleEditorOpen implements routing.Handler.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -25,6 +26,7 @@ type snapshot struct {
 	fabric.Statistics
 	links   link.Statistics
 	overlay overlay.Statistics
+	archive archive.Statistics
 
 	health                            overlay.Health
 	isDiskStalled, isDraining, isFull bool
@@ -92,6 +94,7 @@ func takeSnapshot(f *fabric.Fabric) snapshot {
 	return snapshot{
 		Statistics: f.Statistics(), links: f.Links().Statistics(), overlay: f.Overlay().Statistics(),
 		health: f.Overlay().LocalNode().Health, isDiskStalled: f.Links().IsDiskStalled(),
+		archive:    f.Archive().GetStatistics(),
 		isDraining: f.Overlay().LocalNode().Draining, isFull: f.Overlay().LocalNode().Full,
 	}
 }

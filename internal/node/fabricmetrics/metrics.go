@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
@@ -35,6 +36,21 @@ func (l *metricList) addSnapshotMetrics(s snapshot) {
 	l.addRoutingMetrics(s)
 	l.addMoveMetrics(s)
 	l.addLinkMetrics(s)
+	l.addArchiveMetrics(s.archive)
+}
+
+func (l *metricList) addArchiveMetrics(s archive.Statistics) {
+	l.addGauge("archivers", s.ArchiverCount, "Nodes of the cluster that have archive_url. Without one, nothing is archived.")
+	l.addGauge("archive_pending_documents", s.Pending.DocumentCount, "Documents of this node with changes that the archive lacks.")
+	l.addMetric(prometheus.GaugeValue, "archive_oldest_unarchived_age_seconds", nil, s.Pending.MaxAge.Seconds(),
+		"Age of the oldest change of this node's documents that the archive lacks.")
+	l.addMetric(prometheus.GaugeValue, "archive_interval_seconds", nil, s.Interval.Seconds(), "The shortest archive_interval of the archivers.")
+	l.addFlag("archive_down", s.IsDown, "1 while no archiver takes this node's uploads.")
+	l.addCounter("archive_gaps_total", s.GapCount, "Documents whose history lacks edits, because those left the disk before the archive had them.")
+	l.addCounter("archive_stored_objects_total", s.StoredObjectCount, "Objects that this archiver has written.")
+	l.addCounter("archive_stored_bytes_total", s.StoredBytes, "Compressed bytes that this archiver has written.")
+	l.addCounter("archive_deleted_objects_total", s.DeletedObjectCount, "Expired objects that this archiver has deleted.")
+	l.addCounter("archive_store_errors_total", s.StoreErrorCount, "Failed requests of this archiver to the object store.")
 }
 
 // addHealthMetrics adds gauges that count each split at one node, so that they add up over the cluster. A

@@ -68,7 +68,16 @@ func joinFragments(readPart func(offset int) ([]byte, *wire.Fragment)) (data []b
 }
 
 // readOnlyLog implements document.Log for a split that has no owner and accepts no write.
-type readOnlyLog struct{ *replication.DetachedLog }
+type readOnlyLog struct{ storedLog }
+
+// storedLog is the part of document.Log that only reads.
+type storedLog interface {
+	Term() uint64
+	Configuration() *wire.Configuration
+	History() (historyID, generation uint64)
+	AppliedRange() (first, last uint64)
+	ScanCommands(start uint64, visit func(*wire.Entry) bool)
+}
 
 func (readOnlyLog) Propose([]byte) uint64   { panic("a detached document accepts no write") }
 func (readOnlyLog) ScheduleFlush()          {}

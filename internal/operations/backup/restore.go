@@ -40,15 +40,9 @@ func (o RestoreOptions) selectsDocument(documentID string) bool {
 // RestoreBackup writes the documents of a backup to the cluster, and reads each back to verify it. It
 // never changes a document that has other content, and may be repeated.
 func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options RestoreOptions) error {
-	listed, err := c.listSites(ctx)
+	listed, err := c.listRestoreSites(ctx)
 	if err != nil {
 		return err
-	}
-	if listed.WireVersion != link.WireVersion {
-		return errOtherRelease
-	}
-	if len(listed.Sites) == 0 {
-		return errors.New("no site can take documents: all are draining or full")
 	}
 	restores, ctx := errgroup.WithContext(ctx)
 	restores.SetLimit(c.Concurrency)
@@ -65,7 +59,7 @@ func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options Res
 		}
 		restores.Go(func() error {
 			defer memory.Release(weight)
-			return c.restoreDocument(ctx, document, chooseSite(document, listed.Sites), runID)
+			return c.restoreDocument(ctx, document, listed.Sites, runID)
 		})
 		return nil
 	})
@@ -73,6 +67,19 @@ func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options Res
 		return err
 	}
 	return scanErr
+}
+
+func (c *Cluster) listRestoreSites(ctx context.Context) (*wire.MaintenanceResult, error) {
+	switch listed, err := c.listSites(ctx); {
+	case err != nil:
+		return nil, err
+	case listed.WireVersion != link.WireVersion:
+		return nil, errOtherRelease
+	case len(listed.Sites) == 0:
+		return nil, errors.New("no site can take documents: all are draining or full")
+	default:
+		return listed, nil
+	}
 }
 
 // chooseSite returns the document's former owner site if that exists, and spreads the others evenly.
@@ -92,8 +99,12 @@ type documentRestore struct {
 	isRepeated bool
 }
 
-func (c *Cluster) restoreDocument(ctx context.Context, document *archive.Document, site string, runID uint64) error {
-	restore := documentRestore{cluster: c, document: document, key: location.DocumentKey(document.Id), site: site, runID: runID}
+func (c *Cluster) newDocumentRestore(document *archive.Document, sites []string, runID uint64) *documentRestore {
+	return &documentRestore{cluster: c, document: document, key: location.DocumentKey(document.Id), site: chooseSite(document, sites), runID: runID}
+}
+
+func (c *Cluster) restoreDocument(ctx context.Context, document *archive.Document, sites []string, runID uint64) error {
+	restore := c.newDocumentRestore(document, sites, runID)
 	if err := restore.writeAndVerify(ctx); err != nil {
 		return c.recordFailure(restore.key, err)
 	}

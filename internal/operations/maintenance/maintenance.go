@@ -143,7 +143,7 @@ func isAllowed(request *wire.Request) bool {
 
 func (e *Executor) listSites(done func(*wire.MaintenanceResult)) {
 	e.Overlay.CrawlSites(func(sites, _ []*overlay.Site) {
-		result := &wire.MaintenanceResult{WireVersion: link.WireVersion}
+		result := &wire.MaintenanceResult{WireVersion: link.WireVersion, ClusterId: e.Membership.ClusterID()}
 		for _, site := range sites {
 			if site.CanHost(overlay.Constraints{}) {
 				result.Sites = append(result.Sites, site.Name())

@@ -42,8 +42,8 @@ func (c *Claims) Validate() error {
 		return errors.New(`"permissions" is empty`)
 	}
 	for _, permission := range c.Permissions {
-		if !slices.Contains([]Permission{Read, Write, Snapshot, Admin, Monitor}, permission) {
-			return fmt.Errorf("permission %.32q is not read, write, snapshot, admin or monitor", permission)
+		if !slices.Contains([]Permission{Read, Write, Snapshot, History, Admin, Monitor}, permission) {
+			return fmt.Errorf("permission %.32q is not read, write, snapshot, history, admin or monitor", permission)
 		}
 	}
 	return nil

@@ -19,7 +19,9 @@ const (
 	Read     Permission = "read"
 	Write    Permission = "write"
 	Snapshot Permission = "snapshot"
-	Admin    Permission = "admin"
+	// History allows reading the content that snapshots have replaced.
+	History Permission = "history"
+	Admin   Permission = "admin"
 )
 
 // Monitor on the empty prefix allows scraping a node's metrics. It gives no access to documents.

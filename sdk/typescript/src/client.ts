@@ -1,4 +1,5 @@
 import { createDefaultStore } from "#platform";
+import type * as Y from "yjs";
 import { raceAbort } from "./async.ts";
 import { fetchClusterUrls } from "./cluster-urls.ts";
 import type { Connection } from "./connection.ts";
@@ -7,6 +8,8 @@ import type { EditStore, ExportedEdits } from "./edit-store.ts";
 import { Emitter } from "./emitter.ts";
 import { BivaneError, createRetryableError, hasErrorCode } from "./errors.ts";
 import { watchChanges, type ChangeOptions, type ListOptions } from "./listing.ts";
+import { encodeVersion } from "./history.ts";
+import type { CopyOptions, VersionOptions, VersionSelector } from "./history.ts";
 import { DEFAULT_RETURN_INTERVAL_MS } from "./nearer-site.ts";
 import type * as protocol from "./protocol.ts";
 import { Fencer, retryRequest, sendRequest, type RequestOptions } from "./requests.ts";
@@ -21,6 +24,7 @@ import { validateSubject } from "./subject.ts";
 import { getPageEnd } from "./subscription.ts";
 import { fetchToken, type TokenSource } from "./token.ts";
 import * as validation from "./validation.ts";
+import { decodeYDoc, recordUpdate } from "./ydoc.ts";
 
 const MAX_UINT32 = 2 ** 32 - 1;
 /** Each stored batch of edits names its cluster by this many of the configured URLs. */
@@ -61,7 +65,7 @@ export interface ClientEvents {
 }
 
 /** The options of Client.read. */
-export interface ReadOptions extends RequestOptions {
+export interface ReadOptions extends RequestOptions, VersionSelector {
   /** The last seq that the application already has. Default: 0. */
   after?: number;
   /** The most edits to return. Default: as many as fit a page. */
@@ -145,7 +149,8 @@ export class Client extends Emitter<ClientEvents> {
     validation.validateInteger("limit", limit ?? 0);
     validation.validateInteger("historyId", historyId);
     const read = { after, historyId, knownSeq: 0, limit: limit && Math.min(limit, MAX_UINT32) };
-    return (await this.runOperation(documentId, { read }, options)).page!;
+    const operation = { read: { ...read, ...encodeVersion(options) } };
+    return (await this.runOperation(documentId, operation, options)).page!;
   }
 
   /** Reads at least every edit that was committed before the call, as one page. */
@@ -164,6 +169,60 @@ export class Client extends Emitter<ClientEvents> {
       result.seq = Math.max(Math.min(result.seq, page.seq), after);
     }
     return result;
+  }
+
+  /** Lists the document's versions, newest first. Needs the "history" permission. */
+  async listVersions(
+    documentId: string,
+    options: VersionOptions = {},
+  ): Promise<protocol.VersionPage> {
+    const { before = 0, limit } = options;
+    validation.validateInteger("before", before);
+    validation.validateInteger("limit", limit ?? 1, 1);
+    const listVersions = { before, limit: Math.min(limit ?? 0, MAX_UINT32) };
+    const { versionPage } = await this.runOperation(documentId, { listVersions }, options);
+    return versionPage ?? { versions: [], more: false };
+  }
+
+  /**
+   * Creates `documentId` with the content of `sourceId`, atomically. It returns false if an earlier attempt or
+   * call has made the same copy, and rejects with "already_exists" if the document has other content.
+   */
+  async copy(sourceId: string, documentId: string, options: CopyOptions = {}): Promise<boolean> {
+    validation.validateDocumentId(sourceId);
+    const { atSeq } = encodeVersion(options);
+    const send: SendAttempt<protocol.Response> = async (connection, token, signal) => {
+      const copy = { sourceId, atSeq, sourceToken: await this.context.fetchToken(sourceId) };
+      return sendRequest(connection, { documentId, token, copy }, signal);
+    };
+    return (await this.runRequest(documentId, options, send)).created;
+  }
+
+  /** Returns a Yjs document, or an earlier version of it, as a Y.Doc that is connected to nothing. */
+  async readYDoc(
+    documentId: string,
+    options: RequestOptions & VersionSelector = {},
+  ): Promise<Y.Doc> {
+    return decodeYDoc(await this.readAll(documentId, options));
+  }
+
+  /**
+   * Calls `change` once with the present content of a Yjs document, stores its changes as one edit, and returns a
+   * seq that includes them. It creates a missing document. Concurrent edits merge with it, as any in Yjs do.
+   */
+  async updateYDoc(
+    documentId: string,
+    change: (doc: Y.Doc) => unknown,
+    { signal }: RequestOptions = {},
+  ): Promise<number> {
+    const page = await this.readAll(documentId, { signal }).catch((error: unknown) => {
+      if (!hasErrorCode(error, "not_found")) throw error;
+      return { seq: 0, historyId: 0, snapshot: undefined, edits: [] };
+    });
+    const doc = await decodeYDoc(page);
+    const update = await recordUpdate(doc, change).finally(() => doc.destroy());
+    const options = { signal, historyId: page.historyId, keepDeleted: false };
+    return (update && (await this.uploadYjsUpdate(documentId, update, options))) ?? page.seq;
   }
 
   /** Creates the document if it does not exist, and reports whether this call created it. */

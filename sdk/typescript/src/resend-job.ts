@@ -13,7 +13,7 @@ export interface ResendSession extends StateEmitter<SessionEvents> {
 
 /** The options of Client.uploadYjsUpdate. */
 export interface UploadOptions extends YjsSettings {
-  signal: AbortSignal;
+  signal?: AbortSignal;
   historyId?: number;
   /** The session that has the update already, and does not download it again. */
   clientId?: string;

@@ -38,7 +38,7 @@ beforeAll(async () => {
     // The first block packs the library and starts the cluster.
     ...(await readBlocks("getting-started")).slice(1),
     ...(await readBlocks("authentication")).filter(([, language]) => language !== "js"),
-    ...(await Promise.all(["yjs", "typescript", "backends", "migration"].map(readBlocks)))
+    ...(await Promise.all(["yjs", "typescript", "backends", "history", "migration"].map(readBlocks)))
       .flat()
       // A complete example starts with its file name.
       .filter(([, , code]) => code.startsWith("// ")),
@@ -73,6 +73,9 @@ test("the Node examples run and exit", async () => {
   expect(await runShell("tsx session.mts")).toMatch(/seq 2 is stored at \w+, \w+/);
   expect(await runShell("tsx backend.mts")).toBe("200 Approved. \n");
   expect(await runShell("tsx backend.mts")).toBe("200 Approved. Approved. \n");
+  expect(await runShell("tsx history.mts")).toBe(
+    'the last version is 2, and 1 was "The plan"\nThe plan\n',
+  );
   expect(await runShell("tsx snapshot.mts")).toBe("replaced the edits up to seq 2\n");
   expect(await runShell("tsx session.mts")).toContain("snapshot add card\nmove card\n");
   expect(await runShell("esbuild counter.mts --outfile=counter.js && node counter.js")).toBe(

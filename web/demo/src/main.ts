@@ -1,4 +1,5 @@
 import { getElement } from "../../shared/dom.ts";
+import { HistoryPanel } from "./history-panel.ts";
 import { Pane } from "./pane.ts";
 import { PlacementView } from "./placement-view.ts";
 import { fetchSites, type DemoSite } from "./sites.ts";
@@ -23,11 +24,13 @@ class Demo {
 
   constructor(sites: Map<string, DemoSite>) {
     const defaultSites = selectDefaultSites([...sites.values()]);
+    const historyPanel = new HistoryPanel();
     this.panes = CITY_PARAMETERS.map(
       (parameter, index) =>
         new Pane({
           index,
           sites,
+          historyPanel,
           documentId: this.documentId,
           siteName: (sites.get(this.parameters.get(parameter) ?? "") ?? defaultSites[index]!).name,
           handleChange: () => this.handlePaneChange(),

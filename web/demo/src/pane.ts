@@ -5,6 +5,7 @@ import * as Y from "yjs";
 import { AutoTyper } from "./auto-typer.ts";
 import { getElement, ToggleButton } from "../../shared/dom.ts";
 import { Editor } from "./editor.ts";
+import type { HistoryPanel } from "./history-panel.ts";
 import { LatencyChart } from "./latency-chart.ts";
 import { formatName, groupByRegion, rankSites, type DemoSite } from "./sites.ts";
 
@@ -14,6 +15,7 @@ export interface PaneOptions {
   documentId: string;
   sites: Map<string, DemoSite>;
   siteName: string;
+  historyPanel: HistoryPanel;
   /** The pane's city or connection changed. */
   handleChange: () => void;
   /** An answer of the fabric named this epoch. */
@@ -66,6 +68,13 @@ export class Pane {
     );
     this.offlineButton = createToggle(".offline", () => this.connectClient());
     this.viewOnlyButton = createToggle(".view-only", () => void this.applyViewOnly());
+    getElement(".history", element).addEventListener("click", () =>
+      options.historyPanel.open({
+        client: this.client,
+        documentId: options.documentId,
+        restoreVersion: (seq) => this.provider.restoreVersion(seq),
+      }),
+    );
 
     this.client.on("connect", () => this.handleConnectionChange());
     this.client.on("disconnect", () => this.handleConnectionChange());

@@ -59,6 +59,29 @@ test("shares text and cursors between two cities, and shows the ack latency", as
   expect((await readLatency(left)) + (await readLatency(right))).toBeGreaterThan(80);
 });
 
+test("the history panel brings deleted text back to both editors", async () => {
+  const { page, left, right } = await openDemo("?a=paris&b=tokyo");
+  await typeText(left, "Valuable");
+  await expect.poll(() => readDocument(right)).toContain("Valuable");
+  const expected = await readDocument(right);
+  await right.getByRole("textbox").press("ControlOrMeta+A");
+  await right.getByRole("textbox").press("Backspace");
+  await expect.poll(() => readDocument(left)).toBe("");
+  const documentId = new URL(page.url()).searchParams.get("doc")!;
+  const url = `${cluster.getNode("paris").client_url}/yjs/${documentId}`;
+  expect((await fetch(url, { method: "POST" })).status).toBe(200);
+
+  await left.getByRole("button", { name: "History" }).click();
+  const dialog = page.getByRole("dialog");
+  await pollText(dialog, "output").toMatch(/^After edit (\d+) of \1$/);
+  await dialog.getByRole("slider").press("ArrowLeft");
+  await pollText(dialog, "pre").toBe(expected);
+  await dialog.getByRole("button", { name: "Restore this version" }).click();
+  await expect.poll(() => readDocument(right)).toBe(expected);
+  await expect.poll(() => dialog.isVisible()).toBe(false);
+  expect(await readDocument(left)).toBe(expected);
+});
+
 test("the owner and the replicas follow the editors on the tour", async () => {
   const { page, left } = await openDemo("?a=paris&b=london");
   await page.getByRole("button", { name: "Start world tour" }).click();

@@ -61,6 +61,7 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 		Placement: placement, FindCentralSite: findCentralSite, ReplicaCount: r.ReplicaCount, BasePort: basePort,
 		Hosts: r.Hosts, HostIndex: r.HostIndex, NodeHosts: r.nodeHosts, HostRTT: r.hostRTT, Secret: r.Secret,
 		Processors: r.Processors, RequiresTokens: r.plan.Scenario.NeedsTokens(), HasClientTLS: topology.ClientTLS,
+		ArchiveURL: r.ArchiveURL, IsArchiverSite: func(site int) bool { return site == 0 || r.plan.Sites[site].IsCore },
 		OnProgress: func(message string) { r.printf("%s", message) }, OnExit: r.handleNodeExit,
 	})
 	if err != nil {

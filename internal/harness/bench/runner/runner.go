@@ -36,7 +36,9 @@ const startDelay = 200 * time.Millisecond
 // Options holds what a scenario does not specify.
 type Options struct {
 	Disk, Placement string
-	ReplicaCount    int
+	// ArchiveURL, unless it is empty, makes archivers of the core sites, or of the first site if there is none.
+	ArchiveURL   string
+	ReplicaCount int
 	// Processors is the GOMAXPROCS of each node.
 	Processors      int
 	OutputDirectory string

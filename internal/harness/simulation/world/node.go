@@ -105,6 +105,13 @@ func (n *Node) Start() {
 		Allocate: func(capacityBytes int, done func([]byte)) {
 			clock.AfterFunc(time.Millisecond, func() { done(make([]byte, 0, capacityBytes)) })
 		},
+		RunBlocking: func(work, done func()) {
+			// The work outlives a crash of its boot, as a request that has been sent does.
+			w.AfterFunc(w.Objects.drawDelay(), func() {
+				work()
+				b.postAction(done)
+			})
+		},
 		Restart:           func() { w.AfterFunc(0, b.restartProcess) },
 		MaxClusterVersion: n.MaxClusterVersion,
 	}

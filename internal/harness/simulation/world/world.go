@@ -34,6 +34,8 @@ type World struct {
 	Random *rand.Rand
 	// MessageFaults may be changed at any time.
 	MessageFaults MessageFaults
+	// Objects is the object store that any node may use.
+	Objects *ObjectStore
 	// PacketLoss is the fraction of the frames between sites that TCP must send again. It may be changed at any time.
 	PacketLoss float64
 	// OnSend sees each frame as it is sent, and drops it by returning false. It runs within the
@@ -68,7 +70,8 @@ func New(config Config) *World {
 		config.SyncDuration = 500 * time.Microsecond
 	}
 	return &World{
-		Random: rand.New(rand.NewPCG(config.Seed, 1)), config: config, byAddress: map[string]*Node{}, backends: map[string][]*Node{},
+		Objects: NewObjectStore(config.Seed),
+		Random:  rand.New(rand.NewPCG(config.Seed, 1)), config: config, byAddress: map[string]*Node{}, backends: map[string][]*Node{},
 	}
 }
 

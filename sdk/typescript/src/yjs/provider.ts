@@ -1,15 +1,19 @@
 import { Awareness } from "y-protocols/awareness";
 import * as Y from "yjs";
+import { raceAbort } from "../async.ts";
 import type { Client } from "../client.ts";
 import { BivaneError } from "../errors.ts";
+import type { RequestOptions } from "../requests.ts";
 import type { SessionEvents } from "../session-types.ts";
 import type { Session } from "../session.ts";
 import { mergeStates, StateEmitter, type SessionState } from "../state.ts";
 import { validateDocumentId } from "../validation.ts";
+import { decodeYDoc } from "../ydoc.ts";
 import { AwarenessBinding } from "./awareness.ts";
 import { guardClientIds } from "./client-ids.ts";
 import { ClosedInstances } from "./closed-instances.ts";
 import { DocumentSync } from "./document-sync.ts";
+import { computeRevert } from "./revert.ts";
 import { Subdocuments } from "./subdocuments.ts";
 import { guardSurrogates } from "./surrogate-guard.ts";
 import { listChangingTransactions } from "./updates.ts";
@@ -135,6 +139,29 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
     this.hasUntrackedChanges = this.doc.subdocs.size > 0;
     this.doc.on("update", this.recordUntrackedChange);
     this.closeBinding("disconnected");
+  }
+
+  /**
+   * Gives the Y.Doc the content that the document had at `seq`, as a new edit, and resolves when that is saved. It needs
+   * the "history" permission. Subdocuments have their own histories, and keep their content.
+   */
+  async restoreVersion(seq: number, { signal }: RequestOptions = {}): Promise<void> {
+    const waitFor = (done: Promise<void>) => (signal ? raceAbort(done, signal) : done);
+    this.requireWritable();
+    const page = await this.client.readAll(this.documentId, { atSeq: seq, signal });
+    const earlier = await decodeYDoc(page, { gc: false });
+    await waitFor(this.waitSynced());
+    this.requireWritable();
+    const revert = computeRevert(earlier, this.doc);
+    earlier.destroy();
+    if (revert) Y.applyUpdate(this.doc, revert);
+    await waitFor(this.waitSaved());
+  }
+
+  private requireWritable(): void {
+    if (this.options.readOnly)
+      throw new BivaneError("invalid_request", "the provider is read-only");
+    if (this.phase !== "open") throw new BivaneError("closed", `the provider is ${this.phase}`);
   }
 
   /** Closes the session and detaches from the Y.Doc. The client sends what is in its store. */

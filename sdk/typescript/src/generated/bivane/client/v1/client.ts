@@ -473,7 +473,15 @@ export interface Request {
     | undefined;
   /** For these two, document_id is a prefix, which may be empty. They need "read" on that prefix. */
   listDocuments?: ListDocuments | undefined;
-  readChanges?: ReadChanges | undefined;
+  readChanges?:
+    | ReadChanges
+    | undefined;
+  /** Needs "history". */
+  listVersions?:
+    | ListVersions
+    | undefined;
+  /** Needs "write". */
+  copy?: Copy | undefined;
 }
 
 /** ListDocuments asks for the next documents that the prefix covers, in the order of their IDs' UTF-8 bytes. */
@@ -557,6 +565,43 @@ export interface Read {
   knownSeq: number;
   /** If not 0, a document with another history answers "history_changed". */
   historyId: number;
+  /**
+   * With one of these, the page is of the document as it was then, and Page.seq is its last seq at that time. They need
+   * "history". Only the first page may have a snapshot, unless the edits after it have expired.
+   */
+  atSeq?: number | undefined;
+  atTimeMs?: number | undefined;
+}
+
+/** ListVersions returns the document's versions, newest first. */
+export interface ListVersions {
+  /** If not 0, the seq of the last version of the previous page. */
+  before: number;
+  /** 0 means 100. A page has at most 1,000. */
+  limit: number;
+}
+
+/** VersionPage answers ListVersions. It is absent without a version. */
+export interface VersionPage {
+  versions: Version[];
+  more: boolean;
+}
+
+/** Version is the document's last edit, or one after which editing paused for a minute, or the last of a period of 10 minutes. */
+export interface Version {
+  seq: number;
+  /** See Edit.time_ms. */
+  timeMs: number;
+  /** Those of the edits since the previous version, sorted, and at most 256. */
+  subjects: string[];
+}
+
+/** Copy creates the document with the content of another, atomically. It answers "already_exists" if the document has other content. */
+export interface Copy {
+  sourceId: string;
+  /** Needs "read" on source_id, or with at_seq "history". */
+  sourceToken: string;
+  atSeq?: number | undefined;
 }
 
 /** Create creates the document if it does not exist. */
@@ -604,7 +649,7 @@ export interface Response {
   page:
     | Page
     | undefined;
-  /** For Create: this request created the document. */
+  /** For Create and Copy: this request created the document. */
   created: boolean;
   /** For Locate and Move. */
   location:
@@ -620,6 +665,7 @@ export interface Response {
   documentId?: string | undefined;
   documentList: DocumentList | undefined;
   changePage: ChangePage | undefined;
+  versionPage: VersionPage | undefined;
 }
 
 /** Location says where a document is. */
@@ -2919,6 +2965,8 @@ function createBaseRequest(): Request {
     compactYjsDocument: undefined,
     listDocuments: undefined,
     readChanges: undefined,
+    listVersions: undefined,
+    copy: undefined,
   };
 }
 
@@ -2956,6 +3004,12 @@ export const Request: MessageFns<Request> = {
     }
     if (message.readChanges !== undefined) {
       ReadChanges.encode(message.readChanges, writer.uint32(170).fork()).join();
+    }
+    if (message.listVersions !== undefined) {
+      ListVersions.encode(message.listVersions, writer.uint32(2722).fork()).join();
+    }
+    if (message.copy !== undefined) {
+      Copy.encode(message.copy, writer.uint32(2730).fork()).join();
     }
     return writer;
   },
@@ -3059,6 +3113,22 @@ export const Request: MessageFns<Request> = {
             }
 
             message.readChanges = ReadChanges.decode(reader, reader.uint32());
+            continue;
+          }
+          case 340: {
+            if (tag !== 2722) {
+              break;
+            }
+
+            message.listVersions = ListVersions.decode(reader, reader.uint32());
+            continue;
+          }
+          case 341: {
+            if (tag !== 2730) {
+              break;
+            }
+
+            message.copy = Copy.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -3575,7 +3645,7 @@ export const CompactYjsDocument: MessageFns<CompactYjsDocument> = {
 };
 
 function createBaseRead(): Read {
-  return { after: 0, limit: undefined, knownSeq: 0, historyId: 0 };
+  return { after: 0, limit: undefined, knownSeq: 0, historyId: 0, atSeq: undefined, atTimeMs: undefined };
 }
 
 export const Read: MessageFns<Read> = {
@@ -3591,6 +3661,12 @@ export const Read: MessageFns<Read> = {
     }
     if (message.historyId !== 0) {
       writer.uint32(32).uint64(message.historyId);
+    }
+    if (message.atSeq !== undefined) {
+      writer.uint32(2720).uint64(message.atSeq);
+    }
+    if (message.atTimeMs !== undefined) {
+      writer.uint32(2728).int64(message.atTimeMs);
     }
     return writer;
   },
@@ -3638,6 +3714,272 @@ export const Read: MessageFns<Read> = {
             }
 
             message.historyId = longToNumber(reader.uint64());
+            continue;
+          }
+          case 340: {
+            if (tag !== 2720) {
+              break;
+            }
+
+            message.atSeq = longToNumber(reader.uint64());
+            continue;
+          }
+          case 341: {
+            if (tag !== 2728) {
+              break;
+            }
+
+            message.atTimeMs = longToNumber(reader.int64());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseListVersions(): ListVersions {
+  return { before: 0, limit: 0 };
+}
+
+export const ListVersions: MessageFns<ListVersions> = {
+  encode(message: ListVersions, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.before !== 0) {
+      writer.uint32(8).uint64(message.before);
+    }
+    if (message.limit !== 0) {
+      writer.uint32(16).uint32(message.limit);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ListVersions {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseListVersions();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.before = longToNumber(reader.uint64());
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.limit = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseVersionPage(): VersionPage {
+  return { versions: [], more: false };
+}
+
+export const VersionPage: MessageFns<VersionPage> = {
+  encode(message: VersionPage, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    for (const v of message.versions) {
+      Version.encode(v!, writer.uint32(10).fork()).join();
+    }
+    if (message.more !== false) {
+      writer.uint32(16).bool(message.more);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): VersionPage {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseVersionPage();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.versions.push(Version.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.more = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseVersion(): Version {
+  return { seq: 0, timeMs: 0, subjects: [] };
+}
+
+export const Version: MessageFns<Version> = {
+  encode(message: Version, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.seq !== 0) {
+      writer.uint32(8).uint64(message.seq);
+    }
+    if (message.timeMs !== 0) {
+      writer.uint32(16).int64(message.timeMs);
+    }
+    for (const v of message.subjects) {
+      writer.uint32(26).string(v!);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Version {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseVersion();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.seq = longToNumber(reader.uint64());
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.timeMs = longToNumber(reader.int64());
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.subjects.push(reader.string());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseCopy(): Copy {
+  return { sourceId: "", sourceToken: "", atSeq: undefined };
+}
+
+export const Copy: MessageFns<Copy> = {
+  encode(message: Copy, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.sourceId !== "") {
+      writer.uint32(10).string(message.sourceId);
+    }
+    if (message.sourceToken !== "") {
+      writer.uint32(18).string(message.sourceToken);
+    }
+    if (message.atSeq !== undefined) {
+      writer.uint32(24).uint64(message.atSeq);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Copy {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseCopy();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.sourceId = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.sourceToken = reader.string();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.atSeq = longToNumber(reader.uint64());
             continue;
           }
         }
@@ -3906,6 +4248,7 @@ function createBaseResponse(): Response {
     documentId: undefined,
     documentList: undefined,
     changePage: undefined,
+    versionPage: undefined,
   };
 }
 
@@ -3940,6 +4283,9 @@ export const Response: MessageFns<Response> = {
     }
     if (message.changePage !== undefined) {
       ChangePage.encode(message.changePage, writer.uint32(170).fork()).join();
+    }
+    if (message.versionPage !== undefined) {
+      VersionPage.encode(message.versionPage, writer.uint32(2722).fork()).join();
     }
     return writer;
   },
@@ -4035,6 +4381,14 @@ export const Response: MessageFns<Response> = {
             }
 
             message.changePage = ChangePage.decode(reader, reader.uint32());
+            continue;
+          }
+          case 340: {
+            if (tag !== 2722) {
+              break;
+            }
+
+            message.versionPage = VersionPage.decode(reader, reader.uint32());
             continue;
           }
         }

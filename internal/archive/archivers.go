@@ -1,0 +1,173 @@
+// Package archive uploads the logs of documents to an object store, which gives version history and continuous backup.
+//
+// Only archivers, the nodes with archive_url, reach the store. An owner sends them its committed entries as a duty (Uploader), and
+// a gateway sends them its queries (Reader). Objects are immutable and named by their content, so a repeated or late upload is harmless.
+// docs/internals/archive.md has the design.
+package archive
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/membership"
+	"github.com/bivane/fabric/internal/network/overlay"
+)
+
+const (
+	// An entry of the cluster state with archiverKeyPrefix and a node's name is a wire.Archiver, or empty once that node has no archive_url.
+	archiverKeyPrefix = "archiver/"
+
+	uploadTimeout = 15 * time.Second
+	// attemptCount archivers are tried before a call fails.
+	attemptCount = 3
+	// failurePenalty is how long other archivers are preferred to one that has failed.
+	failurePenalty               = 30 * time.Second
+	minProbeDelay, maxProbeDelay = time.Second, 10 * time.Second
+	unknownRTT                   = time.Second
+)
+
+type archiver struct {
+	node *wire.Node
+	// The archiver is avoided until penaltyEnd, and less so until sitePenaltyEnd.
+	penaltyEnd, sitePenaltyEnd time.Duration
+	// rank spreads the nodes over the archivers of a site. Each uses one, and so needs one link.
+	rank uint64
+}
+
+// archiverSet has the archivers of the cluster, and sends calls to the nearest that works.
+type archiverSet struct {
+	env        *host.Environment
+	links      *link.Manager
+	overlay    *overlay.Overlay
+	membership *membership.Membership
+
+	// archivers is in the order of their names.
+	archivers []*archiver
+	// interval is their shortest archive_interval, or 0 without an archiver.
+	interval time.Duration
+	// nearest is the last choice, which holds until nearestUntil.
+	nearest      *archiver
+	nearestUntil time.Duration
+	// isDown is set from the failure of an upload until that of a probe has succeeded.
+	isDown     bool
+	probeCount int
+}
+
+// update reads the cluster state.
+func (s *archiverSet) update() {
+	previous := s.archivers
+	s.archivers, s.interval, s.nearest = nil, 0, nil
+	for _, entry := range s.membership.ListEntries(archiverKeyPrefix) {
+		published := &wire.Archiver{}
+		if published.UnmarshalVT(entry.Value) != nil || published.Node == nil || published.IntervalMs <= 0 || s.membership.IsLost(published.Node) {
+			continue
+		}
+		next := &archiver{rank: xxhash.Sum64String(s.env.Self.Name + "\x00" + published.Node.Name)}
+		if index := slices.IndexFunc(previous, func(known *archiver) bool { return known.node.Name == published.Node.Name }); index >= 0 {
+			next = previous[index]
+		}
+		interval := time.Duration(published.IntervalMs) * time.Millisecond
+		next.node, s.archivers, s.interval = published.Node, append(s.archivers, next), min(cmp.Or(s.interval, interval), interval)
+	}
+}
+
+func (s *archiverSet) chooseArchiver() *archiver {
+	now := s.env.Clock.Now()
+	if s.nearest != nil && now < s.nearestUntil {
+		return s.nearest
+	}
+	s.nearest = slices.MinFunc(s.archivers, func(a, b *archiver) int {
+		return cmp.Or(cmp.Compare(max(a.penaltyEnd, now), max(b.penaltyEnd, now)), cmp.Compare(max(a.sitePenaltyEnd, now), max(b.sitePenaltyEnd, now)),
+			cmp.Compare(s.estimateRTT(a), s.estimateRTT(b)), cmp.Compare(a.rank, b.rank))
+	})
+	s.nearestUntil = now + failurePenalty
+	return s.nearest
+}
+
+func (s *archiverSet) estimateRTT(target *archiver) time.Duration {
+	switch {
+	case target.node.Name == s.env.Self.Name:
+		return -1
+	case target.node.Site == s.env.Self.Site:
+		return 0
+	}
+	if site := s.overlay.FindSite(target.node.Site); site != nil {
+		return s.overlay.EstimateRTT(s.overlay.LocalSite(), site)
+	}
+	return unknownRTT
+}
+
+func (s *archiverSet) recordFailure(failed *archiver) {
+	failed.penaltyEnd, s.nearest = s.env.Clock.Now()+failurePenalty, nil
+	for _, other := range s.archivers {
+		if other.node.Site == failed.node.Site {
+			other.sitePenaltyEnd = failed.penaltyEnd
+		}
+	}
+}
+
+// callArchiver passes done the response of target in a later event.
+func (s *archiverSet) callArchiver(target *archiver, call *wire.ArchiveCall, timeout time.Duration, done func(*wire.Response)) {
+	s.links.GetPeer(target.node).Call(&wire.Message{Body: &wire.Message_ArchiveCall{ArchiveCall: call}}, timeout, func(reply *wire.Message, err error) {
+		if response := reply.GetArchiveResult().GetResponse(); response != nil {
+			done(response)
+		} else {
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "archiver %q did not answer: %v", target.node.Name, err))
+		}
+	})
+}
+
+// submitCall tries several archivers, until deadline.
+func (s *archiverSet) submitCall(call *wire.ArchiveCall, deadline time.Duration, done func(*wire.Response)) {
+	if len(s.archivers) == 0 {
+		s.env.Clock.Schedule(0, func() { done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node has archive_url")) })
+		return
+	}
+	remainingCount := attemptCount
+	var attempt func()
+	attempt = func() {
+		target := s.chooseArchiver()
+		s.callArchiver(target, call, min(uploadTimeout, deadline-s.env.Clock.Now()), func(response *wire.Response) {
+			if response.Error.IsRetryable() {
+				s.recordFailure(target)
+				if remainingCount--; remainingCount > 0 && len(s.archivers) > 0 && s.env.Clock.Now() < deadline {
+					attempt()
+					return
+				}
+			}
+			done(response)
+		})
+	}
+	attempt()
+}
+
+// uploadObject reports whether the store has the object of call.
+func (s *archiverSet) uploadObject(call *wire.ArchiveCall, done func(isStored bool)) {
+	s.submitCall(call, s.env.Clock.Now()+attemptCount*uploadTimeout, func(response *wire.Response) {
+		if response.Error != nil && !s.isDown {
+			s.env.Logger.Warn("uploads to the archive fail; edits stay on their replicas until it returns", "error", response.Error.Message)
+			s.isDown, s.probeCount = true, 0
+			s.scheduleProbe()
+		}
+		done(response.Error == nil)
+	})
+}
+
+func (s *archiverSet) scheduleProbe() {
+	s.env.Clock.Schedule(s.env.DrawBackoff(minProbeDelay, maxProbeDelay, s.probeCount, 4), func() {
+		s.submitCall(&wire.ArchiveCall{}, s.env.Clock.Now()+uploadTimeout, func(response *wire.Response) {
+			if s.isDown = response.Error != nil && len(s.archivers) > 0; s.isDown {
+				s.probeCount++
+				s.scheduleProbe()
+			} else {
+				s.env.Logger.Info("uploads to the archive resume")
+			}
+		})
+	})
+}

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"github.com/bivane/fabric/internal/archive/history"
+	"github.com/bivane/fabric/internal/archive/object"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/membership"
+)
+
+const (
+	maxWriteCount, maxQueryCount = 512, 16
+	// callBytes estimates the memory of a request to the store, and queryBytes that of the objects of a query.
+	callBytes, queryBytes = 32 << 10, 4 << 20
+	// probeName follows the cluster's prefix in the key of the object that a check writes.
+	probeName = "probe"
+)
+
+// Server runs the calls to an archiver.
+type Server struct {
+	env        *host.Environment
+	membership *membership.Membership
+	// store is nil unless the node is an archiver.
+	store                  host.ObjectStore
+	statistics             *Statistics
+	writeCount, queryCount int
+}
+
+// HandleCall answers an ArchiveCall.
+func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
+	call, clusterID := message.GetArchiveCall(), s.membership.ClusterID()
+	reply := func(response *wire.Response) {
+		from.Reply(message, &wire.Message{Body: &wire.Message_ArchiveResult{ArchiveResult: &wire.ArchiveResult{Response: response}}})
+	}
+	count, maxCount, class, sizeBytes := &s.writeCount, maxWriteCount, admission.Background, callBytes+2*call.SizeVT()
+	if call.Query != nil {
+		count, maxCount, class, sizeBytes = &s.queryCount, maxQueryCount, admission.Read, queryBytes
+	}
+	switch {
+	case s.store == nil || clusterID == 0:
+		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has no archive_url, or no cluster", s.env.Self.Name))
+		return
+	case call.Name != nil && (call.Object == nil || !object.IsValidKind(call.Name)), call.Query != nil && (call.Query.Read == nil || call.Query.Head == nil):
+		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the call to the archiver is incomplete"))
+		return
+	case *count >= maxCount || !s.admitCall(class, sizeBytes):
+		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "archiver %q is overloaded, with %d such calls in progress", s.env.Self.Name, *count))
+		return
+	}
+	*count++
+	var response *wire.Response
+	var storedBytes int
+	s.env.RunBlocking(func() {
+		if call.Query != nil {
+			response = history.AnswerQuery(s.store, clusterID, call.DocumentId, call.Query)
+		} else {
+			response, storedBytes = writeObject(s.store, clusterID, call)
+		}
+	}, func() {
+		*count--
+		s.env.Admission.Release(class, sizeBytes)
+		if response.Error.IsRetryable() {
+			s.statistics.StoreErrorCount++
+		} else if call.Name != nil {
+			s.statistics.StoredObjectCount++
+			s.statistics.StoredBytes += uint64(storedBytes)
+		}
+		reply(response)
+	})
+}
+
+func (s *Server) admitCall(class admission.Class, sizeBytes int) bool {
+	_, isAdmitted := s.env.Admission.Admit(class, sizeBytes)
+	return isAdmitted
+}
+
+func writeObject(store host.ObjectStore, clusterID uint64, call *wire.ArchiveCall) (response *wire.Response, storedBytes int) {
+	key, data := object.FormatClusterPrefix(clusterID)+probeName, []byte(nil)
+	if call.Name != nil {
+		name, err := object.DescribeSegment(call.Name, call.Object.Entries)
+		if err != nil {
+			return wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "%v", err), 0
+		}
+		key, data = object.FormatDocumentPrefix(clusterID, call.DocumentId)+object.FormatName(name), object.Encode(call.Object)
+	}
+	if err := store.PutObject(key, data); err != nil {
+		return wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the archive cannot be written: %v", err), 0
+	}
+	return &wire.Response{}, len(data)
+}

@@ -1,0 +1,131 @@
+package archive
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/archive/history"
+	"github.com/bivane/fabric/internal/archive/object"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+)
+
+const (
+	// A pass starts sweepsPerRetention times in the shorter retention, within these bounds.
+	sweepsPerRetention                 = 8
+	minSweepInterval, maxSweepInterval = time.Second, 24 * time.Hour
+	// maxBootDelay bounds the time from a start to the first pass, which continues that of the last boot.
+	maxBootDelay = 10 * time.Minute
+	// sweepBatchSize is the number of documents of one step.
+	sweepBatchSize = 1000
+	// sweepCursorName is the name, in disk.TableNode, of the key after which the pass continues.
+	sweepCursorName = "archive-sweep"
+)
+
+// sweeper deletes the objects that have expired. Of the archivers that work, only the first by name sweeps. Two at once would be harmless.
+type sweeper struct {
+	Dependencies
+	config     Config
+	archivers  *archiverSet
+	statistics *Statistics
+	interval   time.Duration
+}
+
+// deletion is some objects of one document.
+type deletion struct {
+	listing *history.Listing
+	names   []*wire.ObjectName
+}
+
+func startSweeper(d Dependencies, config Config, archivers *archiverSet, statistics *Statistics) {
+	interval := min(config.HistoryRetention, config.DeletedRetention) / sweepsPerRetention
+	s := &sweeper{d, config, archivers, statistics, min(max(interval, minSweepInterval), maxSweepInterval)}
+	s.schedulePass(min(s.interval, maxBootDelay))
+}
+
+func (s *sweeper) schedulePass(delay time.Duration) {
+	s.Env.Clock.Schedule(delay, func() { s.startPassUnlessPreceded(s.archivers.archivers) })
+}
+
+func (s *sweeper) startPassUnlessPreceded(candidates []*archiver) {
+	switch {
+	case len(candidates) == 0:
+		s.schedulePass(s.interval)
+	case candidates[0].node.Name == s.Env.Self.Name:
+		s.sweepBatch()
+	default:
+		s.archivers.callArchiver(candidates[0], &wire.ArchiveCall{}, uploadTimeout, func(response *wire.Response) {
+			if response.Error == nil {
+				s.schedulePass(s.interval)
+			} else {
+				s.startPassUnlessPreceded(candidates[1:])
+			}
+		})
+	}
+}
+
+func (s *sweeper) sweepBatch() {
+	cursor, _ := s.Env.Disk.Get(disk.TableNode.Key(sweepCursorName))
+	prefix, now := object.FormatClusterPrefix(s.Membership.ClusterID()), s.Env.Clock.WallTime()
+	var expired, erasable []deletion
+	var nextCursor string
+	var err error
+	s.Env.RunBlocking(func() {
+		documentCount := 0
+		err = history.ScanDocuments(s.config.Store, prefix, string(cursor), func(listing *history.Listing) bool {
+			if names := listing.ListErasable(now.Add(-s.config.DeletedRetention).UnixMilli()); len(names) > 0 {
+				erasable = append(erasable, deletion{listing, names})
+			} else if names := listing.ListExpired(now.Add(-s.config.HistoryRetention).UnixMilli()); len(names) > 0 {
+				expired = append(expired, deletion{listing, names})
+			}
+			if documentCount++; documentCount == sweepBatchSize {
+				nextCursor = history.SkipPrefix(listing.GetPrefix())
+			}
+			return nextCursor == ""
+		})
+	}, func() {
+		if err != nil {
+			s.handleFailure(err)
+			return
+		}
+		// A revival may have superseded a deletion, so the home shard has the last word on the only copy.
+		host.RunForEach(erasable, func(candidate deletion, finish func()) {
+			s.ReadHomeShard(location.DocumentKey(candidate.listing.DocumentID), func(registered *wire.Record, failure *wire.Error) {
+				if failure == nil && (registered == nil || registered.Configuration.Deleted) {
+					expired = append(expired, candidate)
+				}
+				finish()
+			})
+		}, func() { s.deleteObjects(expired, nextCursor) })
+	})
+}
+
+func (s *sweeper) deleteObjects(deletions []deletion, nextCursor string) {
+	var deletedCount uint64
+	var err error
+	s.Env.RunBlocking(func() {
+		for _, next := range deletions {
+			if err = next.listing.DeleteObjects(next.names); err != nil {
+				return
+			}
+			deletedCount += uint64(len(next.names))
+		}
+	}, func() {
+		if s.statistics.DeletedObjectCount += deletedCount; err != nil {
+			s.handleFailure(err)
+			return
+		}
+		if s.Env.Disk.Set(disk.TableNode.Key(sweepCursorName), []byte(nextCursor)); nextCursor == "" {
+			s.schedulePass(s.interval)
+		} else {
+			s.sweepBatch()
+		}
+	})
+}
+
+func (s *sweeper) handleFailure(err error) {
+	s.statistics.StoreErrorCount++
+	s.Env.Logger.Warn("the expiry of the archive's objects has failed, and continues later", "error", err)
+	s.schedulePass(min(s.interval, maxBootDelay))
+}

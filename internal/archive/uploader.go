@@ -1,0 +1,249 @@
+package archive
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bivane/fabric/internal/archive/object"
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/document/duty"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+const (
+	// maxPendingBytes of changes are uploaded before the interval ends.
+	maxPendingBytes = 256 << 10
+	// An object ends with the entry or the value that reaches maxObjectBytes. Reading that is one step of the event loop.
+	maxObjectBytes     = 1 << 20
+	entryOverheadBytes = 128
+	// maxUploadCount bounds the documents whose uploads are in progress.
+	maxUploadCount = 32
+	stepCost       = 100 * time.Microsecond
+	// The whole log is uploaded again after minRewriteCount segments and one for each rewriteBytes of the
+	// document, so that a read needs few objects however slowly the document has grown.
+	minRewriteCount, rewriteBytes = 256, 128 << 10
+	// maxFinalBytes bounds the memory of the uploads of deleted documents.
+	maxFinalBytes = 32 << 20
+)
+
+// Uploader does the archive's duty for the documents that the node owns.
+type Uploader struct {
+	env        *host.Environment
+	duties     *duty.Scheduler
+	archivers  *archiverSet
+	statistics *Statistics
+
+	waiting      []*upload
+	runningCount int
+	finalBytes   int
+}
+
+// GetPolicy implements duty.Worker.
+func (u *Uploader) GetPolicy() duty.Policy {
+	return duty.Policy{Interval: u.archivers.interval, MaxBytes: maxPendingBytes, IsBlocked: u.archivers.isDown}
+}
+
+// Run implements duty.Worker.
+func (u *Uploader) Run(task duty.Task, done func(*wire.DutyMark)) {
+	u.waiting = append(u.waiting, &upload{Task: task, uploader: u, term: task.Replica.Term(), done: done})
+	u.startWaiting()
+}
+
+func (u *Uploader) startWaiting() {
+	for ; u.runningCount < maxUploadCount && len(u.waiting) > 0; u.runningCount++ {
+		next := u.waiting[0]
+		u.waiting[0], u.waiting = nil, u.waiting[1:]
+		next.scheduleStep(next.start)
+	}
+}
+
+// HandleDeletion uploads the last changes of a document before its replicas are erased, so that an operator can undo a mistake.
+// The erasure does not wait for the archive, so they are lost if that is down.
+func (u *Uploader) HandleDeletion(replica *replication.Replica) {
+	mark := u.duties.FindMark(replica, wire.Duty_DUTY_ARCHIVE)
+	split, _ := replica.StateMachine().(*document.Split)
+	if mark == nil || split.IsCovered(mark) || split.IsRestoring() || u.archivers.isDown {
+		return
+	}
+	firstIndex, lastIndex := replica.AppliedRange()
+	if historyID, _ := replica.History(); mark.HistoryId == historyID {
+		firstIndex = max(firstIndex, mark.Index+1)
+	}
+	replica.TryRead(func() {
+		for documentBytes := 0; firstIndex <= lastIndex && documentBytes < maxFinalBytes/4 && u.finalBytes < maxFinalBytes; {
+			call := u.readSegment(replica, split, firstIndex, lastIndex)
+			sizeBytes := call.SizeVT()
+			firstIndex, documentBytes, u.finalBytes = call.Name.LastIndex+1, documentBytes+sizeBytes, u.finalBytes+sizeBytes
+			u.archivers.uploadObject(call, func(bool) { u.finalBytes -= sizeBytes })
+		}
+	})
+}
+
+func (u *Uploader) newCall(replica *replication.Replica, kind wire.ObjectKind) *wire.ArchiveCall {
+	historyID, generation := replica.History()
+	return &wire.ArchiveCall{
+		DocumentId: location.DocumentID(replica.Key()), Object: &wire.ArchiveObject{OwnerSite: u.env.Self.Site},
+		Name: &wire.ObjectName{Kind: kind, Generation: generation, HistoryId: historyID},
+	}
+}
+
+// readSegment returns the next segment of the log from firstIndex to lastIndex.
+func (u *Uploader) readSegment(replica *replication.Replica, split *document.Split, firstIndex, lastIndex uint64) *wire.ArchiveCall {
+	call, sizeBytes := u.newCall(replica, wire.ObjectKind_OBJECT_KIND_SEGMENT), 0
+	name := call.Name
+	name.FirstIndex, name.LastIndex = firstIndex, lastIndex
+	replica.ScanCommands(firstIndex, func(entry *wire.Entry) bool {
+		if entry.Index > lastIndex || sizeBytes >= maxObjectBytes {
+			name.LastIndex = min(lastIndex, entry.Index-1)
+			return false
+		}
+		call.Object.Entries, sizeBytes = append(call.Object.Entries, entry), sizeBytes+len(entry.Data)+entryOverheadBytes
+		return true
+	})
+	if len(call.Object.Entries) == 0 {
+		name.PreviousSeq, name.LastSeq, name.TimeMs = split.Seq(), split.Seq(), u.env.Clock.WallTime().UnixMilli()
+	}
+	return call
+}
+
+// upload is one task. It exports the values if a base is due, uploads the segments up to the end of that export, and then
+// the base. So every base in the archive has its segments.
+type upload struct {
+	duty.Task
+	uploader *Uploader
+	term     uint64
+	done     func(*wire.DutyMark)
+
+	historyID uint64
+	progress  *wire.ArchiveProgress
+	nextIndex uint64
+	export    *replication.Export
+	base      *wire.ArchiveCall
+	// mark is nil until the export has ended.
+	mark *wire.DutyMark
+}
+
+// scheduleStep runs step at the pace of background work, if the task can still succeed.
+func (p *upload) scheduleStep(step func()) {
+	p.uploader.env.Admission.Defer(admission.Background, stepCost, func() {
+		historyID, _ := p.Replica.History()
+		isCurrent := p.Replica.IsOwner() && p.Replica.Term() == p.term && (p.historyID == 0 || p.historyID == historyID) && !p.Split.IsRestoring()
+		if !isCurrent || p.uploader.archivers.isDown || !p.Replica.TryRead(step) {
+			p.finish(nil)
+		}
+	})
+}
+
+func (p *upload) finish(mark *wire.DutyMark) {
+	if p.export != nil {
+		p.export.Close()
+	}
+	p.uploader.runningCount--
+	p.uploader.startWaiting()
+	p.done(mark)
+}
+
+func (p *upload) sendObject(call *wire.ArchiveCall, next func()) {
+	p.uploader.archivers.uploadObject(call, func(isStored bool) {
+		if isStored {
+			next()
+		} else {
+			p.finish(nil)
+		}
+	})
+}
+
+func (p *upload) start() {
+	if needsBase := p.plan(); !needsBase {
+		p.setMark()
+		p.sendSegments()
+		return
+	}
+	p.export, p.base = p.Replica.NewExport(0), p.uploader.newCall(p.Replica, wire.ObjectKind_OBJECT_KIND_BASE)
+	_, p.base.Name.FirstIndex = p.Replica.AppliedRange()
+	p.sendValues()
+}
+
+// plan sets the first index to upload.
+func (p *upload) plan() (needsBase bool) {
+	previous, split := p.Previous, p.Split
+	firstIndex, _ := p.Replica.AppliedRange()
+	historyID, generation := p.Replica.History()
+	p.historyID, p.progress, p.nextIndex = historyID, &wire.ArchiveProgress{}, firstIndex
+	if previous.HistoryId != historyID {
+		if previous.HistoryId != 0 {
+			p.progress.Ancestors = append(slices.Clone(previous.Archive.Ancestors), &wire.Ancestor{HistoryId: previous.HistoryId, LastIndex: previous.Index})
+		}
+		return generation > 0 || split.WasRestored() || split.SnapshotIndex() != 0
+	}
+	p.progress = previous.Archive.CloneVT()
+	isCompacted := split.SnapshotIndex() > p.progress.BaseIndex
+	switch {
+	case previous.Index+1 < firstIndex:
+		p.uploader.statistics.GapCount++
+		p.uploader.env.Logger.Error("the history of a document has a gap, because a snapshot had to free the disk space of edits that the archive lacked",
+			"document", location.DocumentID(p.Replica.Key()), "after_seq", p.progress.Seq)
+		return true
+	case uint64(p.progress.SegmentCount) >= minRewriteCount+split.SizeBytes()/rewriteBytes:
+		p.progress.SegmentCount = 0
+		return isCompacted
+	default:
+		p.nextIndex = previous.Index + 1
+		// What a snapshot replaces expires only behind a base. Those of a busy document must not outweigh its log.
+		isBusy := !p.IsClosing && split.CountBytesAfter(previous) >= maxPendingBytes
+		return isCompacted && (!isBusy || p.Split.NewMark(wire.Duty_DUTY_ARCHIVE).LoggedBytes >= p.progress.NextBaseBytes)
+	}
+}
+
+func (p *upload) setMark() {
+	p.mark = p.Split.NewMark(wire.Duty_DUTY_ARCHIVE)
+	p.mark.Archive, p.progress.Seq = p.progress, p.Split.Seq()
+}
+
+func (p *upload) sendValues() {
+	values, isComplete := p.export.ReadValues(maxObjectBytes)
+	name := p.base.Name
+	if !isComplete {
+		call := p.uploader.newCall(p.Replica, wire.ObjectKind_OBJECT_KIND_VALUES)
+		call.Name.LastIndex, call.Name.UploadId, call.Object.Values = name.FirstIndex, p.uploader.env.NewID(), values
+		p.base.Object.EarlierValues = append(p.base.Object.EarlierValues, call.Name)
+		p.sendObject(call, func() { p.scheduleStep(p.sendValues) })
+		return
+	}
+	p.export.Close()
+	p.export, p.base.Object.Values = nil, values
+	p.setMark()
+	// The expiry keeps the objects from FirstIndex on, which must include those of the values.
+	name.FirstIndex = max(object.FirstLogIndex, min(name.FirstIndex, p.Split.GetFirstNeededIndex()))
+	name.LastIndex, name.LastSeq, name.TimeMs = p.mark.Index, p.Split.Seq(), p.Split.TimeMs()
+	if len(p.progress.Ancestors) > 0 && p.progress.BaseIndex == 0 {
+		name.TimeMs = max(name.TimeMs, p.mark.PendingSinceMs) // The parent history was in force until about now.
+	}
+	baseBytes := p.base.SizeVT() + maxObjectBytes*len(p.base.Object.EarlierValues)
+	p.progress.BaseIndex, p.progress.NextBaseBytes = p.mark.Index, p.mark.LoggedBytes+uint64(baseBytes)
+	p.sendSegments()
+}
+
+func (p *upload) sendSegments() {
+	if firstIndex, _ := p.Replica.AppliedRange(); p.nextIndex < firstIndex {
+		p.finish(nil) // A snapshot has truncated the log meanwhile, so the next task needs a base.
+		return
+	}
+	call := p.uploader.readSegment(p.Replica, p.Split, p.nextIndex, p.mark.Index)
+	p.nextIndex = call.Name.LastIndex + 1
+	p.progress.SegmentCount++
+	p.sendObject(call, func() {
+		switch {
+		case p.nextIndex <= p.mark.Index:
+			p.scheduleStep(p.sendSegments)
+		case p.base != nil:
+			p.sendObject(p.base, func() { p.finish(p.mark) })
+		default:
+			p.finish(p.mark)
+		}
+	})
+}

@@ -1,0 +1,51 @@
+package native
+
+import (
+	"cmp"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/copying"
+	"github.com/bivane/fabric/internal/security/auth"
+)
+
+// convertRead is convertRequest for a Read.
+func convertRead(read *protocol.Read) (_ *wire.Request, _ auth.Permission, failure *protocol.Error) {
+	if read.AtSeq == nil && read.AtTimeMs == nil {
+		return &wire.Request{HistoryId: read.HistoryId, Operation: &wire.Request_Read{Read: &wire.Read{After: read.After, Limit: read.Limit}}}, auth.Read, nil
+	}
+	if read.AtSeq != nil && read.AtTimeMs != nil {
+		failure = protocol.NewError(protocol.CodeInvalidRequest, "at_seq and at_time_ms exclude each other")
+	}
+	version := &wire.HistoryRead{AtSeq: read.AtSeq, AtTimeMs: read.GetAtTimeMs(), After: read.After, Limit: read.Limit}
+	return &wire.Request{HistoryId: read.HistoryId, Operation: &wire.Request_HistoryRead{HistoryRead: version}}, auth.History, failure
+}
+
+func convertVersions(response *wire.Response) *protocol.VersionPage {
+	if len(response.Versions) == 0 {
+		return nil
+	}
+	page := &protocol.VersionPage{More: response.MoreVersions}
+	for _, version := range response.Versions {
+		page.Versions = append(page.Versions, &protocol.Version{Seq: version.Seq, TimeMs: version.TimeMs, Subjects: version.Subjects})
+	}
+	return page
+}
+
+func (c *connection) handleCopy(id uint32, request *protocol.Request) error {
+	operation := request.GetCopy()
+	copied := copying.Request{SourceID: operation.SourceId, TargetID: request.DocumentId, AtSeq: operation.AtSeq}
+	_, targetRefusal := c.config.Verifier.Authorize(request.Token, copied.TargetID, auth.Write)
+	_, sourceRefusal := c.config.Verifier.Authorize(operation.SourceToken, copied.SourceID, copied.GetSourcePermission())
+	if failure := cmp.Or(validateRequest(request), protocol.ValidateDocumentID(copied.SourceID), targetRefusal, sourceRefusal); failure != nil {
+		c.sendResponse(id, &protocol.Response{Error: failure})
+		return nil
+	}
+	return c.startRequest(id, func(finish func()) {
+		go func() {
+			defer finish()
+			isNew, failure := copying.CopyDocument(c.config.Service, c.config.Gate, copied)
+			c.sendResponse(id, &protocol.Response{Error: failure, Created: isNew})
+		}()
+	})
+}

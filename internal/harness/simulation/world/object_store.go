@@ -1,0 +1,100 @@
+package world
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/bivane/fabric/internal/host"
+)
+
+const objectStoreDelay = 20 * time.Millisecond
+
+var errObjectStoreFault = errors.New("the simulated object store has failed")
+
+// ObjectFaults are the probabilities with which a call to the object store goes wrong.
+type ObjectFaults struct {
+	// A lost call has no effect. An unconfirmed write has its effect and fails, so that it is repeated.
+	Lost, Unconfirmed float64
+	// A slow call starts after up to MaxDelay, which may exceed its caller's timeout.
+	Slow     float64
+	MaxDelay time.Duration
+}
+
+// ObjectStore implements host.ObjectStore in memory.
+type ObjectStore struct {
+	// Faults may be changed at any time.
+	Faults ObjectFaults
+	// ReadCount counts the objects that have been read.
+	ReadCount int
+
+	objects btree.Map[string, []byte]
+	random  *rand.Rand
+}
+
+// NewObjectStore returns an empty store without faults.
+func NewObjectStore(seed uint64) *ObjectStore {
+	return &ObjectStore{random: rand.New(rand.NewPCG(seed, 2))}
+}
+
+func (s *ObjectStore) drawDelay() time.Duration {
+	if s.drawFault(s.Faults.Slow) != nil {
+		return time.Duration(s.random.Int64N(int64(s.Faults.MaxDelay) + 1))
+	}
+	return objectStoreDelay
+}
+
+func (s *ObjectStore) drawFault(probability float64) error {
+	if probability > 0 && s.random.Float64() < probability {
+		return errObjectStoreFault
+	}
+	return nil
+}
+
+// ListKeys returns every key, whatever the faults.
+func (s *ObjectStore) ListKeys() []string { return s.objects.Keys() }
+
+// PutObject implements host.ObjectStore.
+func (s *ObjectStore) PutObject(key string, data []byte) error {
+	if err := s.drawFault(s.Faults.Lost); err != nil {
+		return err
+	}
+	s.objects.Set(key, data)
+	return s.drawFault(s.Faults.Unconfirmed)
+}
+
+// GetObjects implements host.ObjectStore.
+func (s *ObjectStore) GetObjects(keys []string) (objects [][]byte, err error) {
+	for _, key := range keys {
+		data, found := s.objects.Get(key)
+		if s.ReadCount++; !found {
+			return nil, fmt.Errorf("%w: %s", host.ErrNoObject, key)
+		}
+		objects = append(objects, data)
+	}
+	return objects, s.drawFault(s.Faults.Lost)
+}
+
+// ScanKeys implements host.ObjectStore.
+func (s *ObjectStore) ScanKeys(prefix, afterKey string, visit func(key string) bool) error {
+	if err := s.drawFault(s.Faults.Lost); err != nil {
+		return err
+	}
+	s.objects.Ascend(max(prefix, afterKey+"\x00"), func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) && visit(key) })
+	return nil
+}
+
+// DeleteObjects implements host.ObjectStore. It may fail after any of the keys.
+func (s *ObjectStore) DeleteObjects(keys []string) error {
+	for _, key := range keys {
+		if err := s.drawFault(s.Faults.Lost); err != nil {
+			return err
+		}
+		s.objects.Delete(key)
+	}
+	return s.drawFault(s.Faults.Unconfirmed)
+}
