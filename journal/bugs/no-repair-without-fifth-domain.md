@@ -1,6 +1,6 @@
 # With five replicas and four failure domains, an empty disk was not refilled
 
-**Found by** a model acting as an independent tester. 6312968 has it too. It is fixed for a removed failure domain, and open for one that is down.
+**Found by** a model acting as an independent tester. 6312968 has it too.
 
 **Symptom.** One of five sites was removed. A node with a new disk then got none of its documents back, and a second such node made them unavailable. Status showed them as under-replicated.
 
@@ -13,9 +13,8 @@ A third model tester showed that a voter that was down then was not replaced by 
 
 **Cost.** Four voters tolerate only one failure, as the four that remained did.
 
-**Still open.** A document or home shard does not get an emptied replica back while the fifth failure domain is down and not removed. It then has three of five voters, and one more outage makes it unavailable.
-The return or the removal of that failure domain lets the repair run. Four voters were not tried for shards: `shardKeeper` expects three or five, and would never move a shard of four in a cluster that keeps four failure domains.
+**A failure domain that is only down.** Dropping its voter would have been wrong, because it may return, and four voters do not suit a home shard. The repair now keeps
+that voter in the new configuration, and does not ask its node for a reservation, which it needs for no state. Both halves of the joint configuration have a quorum without it.
 
-**Tests.** `TestEmptyDiskIsRefilledWhileAFifthFailureDomainIsMissing`, `TestDownVoterIsReplacedWithinItsSiteWhileAFifthFailureDomainIsMissing` and `TestDocumentWithFourVotersIsRevivedAfterLosingTwo` fail without the fix.
-`TestFiveVotersThatMayReturnAreNotReplacedByFour` checks its limit. `TestEmptyDiskIsRefilledWhileTheFifthFailureDomainIsDown` and `TestHomeShardIsRefilledWhileTheFifthFailureDomainIsDown` are expected to fail.
-On separate processes, both emptied nodes of the original case got all 60 documents back.
+**Tests.** `TestEmptyDiskIsRefilledWhileAFifthFailureDomainIsMissing`, `TestDownVoterIsReplacedWithinItsSiteWhileAFifthFailureDomainIsMissing`, `TestDocumentWithFourVotersIsRevivedAfterLosingTwo`,
+`TestEmptyDiskIsRefilledWhileTheFifthFailureDomainIsDown` and `TestHomeShardIsRefilledWhileTheFifthFailureDomainIsDown` fail without the fixes. `TestFiveVotersThatMayReturnAreNotReplacedByFour` checks their limit.

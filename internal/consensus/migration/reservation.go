@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -63,7 +64,13 @@ func (m *Migrator) reserveWithin(maxDelay time.Duration, key string, nodes []*wi
 				done(slices.Concat(members...), firstError)
 			}
 		}
-		m.reservations.sendRequest(m.links.GetPeer(node), reservationItem{key, request, handleReply}, maxDelay)
+		if peer := m.links.GetPeer(node); index > 0 && request.Priority.GetRepair() && isHolder(request, node) && peer.DownDuration() >= timeouts.OpenRepair {
+			// The repair keeps this voter because nothing can replace it. The first node has yet to answer.
+			members[index] = []*wire.Member{{Node: node, BootId: peer.BootID()}}
+			remainingCount--
+		} else {
+			m.reservations.sendRequest(peer, reservationItem{key, request, handleReply}, maxDelay)
+		}
 		if request.FollowerCount > 0 {
 			request = withoutFollowers(request)
 		}

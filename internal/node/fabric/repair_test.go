@@ -1,7 +1,6 @@
 package fabric_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
@@ -246,17 +244,13 @@ func TestEmptyDiskIsRefilledWhileTheFifthFailureDomainIsDown(t *testing.T) {
 	restartOnEmptyDisk(c.findSiteHolder(1))
 	c.RunFor(2 * time.Minute)
 	require.Equal(t, 5, location.CountVoters(c.locateRecord(0).Configuration), "a voter that may return was dropped")
-	var symptom error
-	if len(c.listHolders()) < 4 {
-		symptom = errors.New("the site of the wiped node has no replica after 2 minutes")
-	}
+	require.Len(t, c.listHolders(), 4)
 	c.appendEdits(0, 2, "b")
 	for _, node := range c.getSiteNodes(4) {
 		node.Start()
 	}
 	c.requireSettledVoters(5)
 	require.Equal(t, []string{"a", "b"}, c.readEdits(4, 0))
-	knownbug.ExpectFailure(t, symptom)
 }
 
 func TestDownVoterIsReplacedWithinItsSiteWhileAFifthFailureDomainIsMissing(t *testing.T) {
@@ -296,11 +290,7 @@ func TestHomeShardIsRefilledWhileTheFifthFailureDomainIsDown(t *testing.T) {
 	siteNodes := c.getSiteNodes(1)
 	restartOnEmptyDisk(siteNodes[slices.IndexFunc(siteNodes, holdsShard)])
 	c.RunFor(2 * time.Minute)
-	var symptom error
-	if !slices.ContainsFunc(siteNodes, holdsShard) {
-		symptom = errors.New("the site of the wiped node has no replica of the home shard after 2 minutes")
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.True(t, slices.ContainsFunc(siteNodes, holdsShard))
 }
 
 // drainBatchSize is the number of replacements that a draining node requests at once.

@@ -52,6 +52,8 @@ func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
 		voterCount = location.MinVoterCount
 	} else if len(voters) < voterCount && len(voters) > len(kept) && r.keepsFaultTolerance(replica, voters) {
 		voterCount = len(voters)
+	} else if extended := r.addAbsentVoters(replica, voters); len(voters) < voterCount && len(voters) > len(kept) && len(extended) >= presentCount {
+		voters, voterCount = extended, min(len(extended), voterCount)
 	}
 	if len(voters) < voterCount || len(kept) == presentCount && voterCount == presentCount {
 		r.reviewTimer.RunWithin(timeouts.OpenRepair)
@@ -60,6 +62,18 @@ func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
 	voters = voters[:voterCount]
 	// A draining owner hands over to its replacement in the same site, if it has one.
 	selectOwner(voters, func(node *wire.Node) bool { return node.Site == r.Env.Self.Site })
+	return voters
+}
+
+// addAbsentVoters extends voters with those that are only down, and whose failure domains have no other. Such a voter
+// keeps its position until another domain can take it, so that its absence does not prevent the repair of the others.
+func (r *Repairer) addAbsentVoters(replica *replication.Replica, voters []*wire.Node) []*wire.Node {
+	for _, member := range location.RankMembers(replica.Record()) {
+		isInDomain := func(voter *wire.Node) bool { return voter.FailureDomain == member.Node.FailureDomain }
+		if !replica.MemberStatus(member.ReplicaId).IsLost && !r.isRetiring(replica, member) && !slices.ContainsFunc(voters, isInDomain) {
+			voters = append(slices.Clip(voters), member.Node)
+		}
+	}
 	return voters
 }
 
