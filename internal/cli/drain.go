@@ -127,6 +127,6 @@ func findDrainObstacle(command *cobra.Command, client admin.Client) string {
 		// An unreachable document has no replica on a node that answers.
 		return fmt.Sprintf("%d splits or home shards have no quorum: `bivane status` lists them", status.UnavailableSplits)
 	default:
-		return ""
+		return operations.DescribeShardShortage(status)
 	}
 }

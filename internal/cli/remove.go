@@ -90,5 +90,8 @@ func describeRepairProgress(status *wire.ClusterStatus) (string, error) {
 		return line, fmt.Errorf("%d splits have no quorum although every node answers, so they cannot be repaired: run `bivane revive`",
 			status.UnavailableSplits)
 	}
+	if shortage := operations.DescribeShardShortage(status); shortage != "" && status.UnreachableNodes == 0 {
+		return line, fmt.Errorf("the repair cannot finish: %s", shortage)
+	}
 	return line, nil
 }

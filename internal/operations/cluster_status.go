@@ -60,17 +60,24 @@ func markPartial(status *wire.ClusterStatus, isPartial bool) {
 	}
 }
 
-func checkFailureDomains(status *wire.ClusterStatus) {
+func findUsableDomains(status *wire.ClusterStatus) map[string]bool {
 	domains := map[string]bool{}
 	for _, node := range status.Nodes {
 		if !node.Draining && !slices.Contains([]string{StateUnreachable, StateFull, StateDiskStalled}, node.State) {
 			domains[node.FailureDomain] = true
 		}
 	}
+	return domains
+}
+
+func checkFailureDomains(status *wire.ClusterStatus) {
+	domains := findUsableDomains(status)
 	status.UsableFailureDomains = uint32(len(domains))
 	if status.UsableFailureDomains < status.TargetReplicas {
 		shortage := placement.NewDomainShortage(len(domains), int(status.TargetReplicas))
 		status.Problems = append(status.Problems, "documents cannot be created or fully replicated: "+shortage.Error())
+	} else if shortage := DescribeShardShortage(status); shortage != "" {
+		status.Problems = append(status.Problems, "a drain or a repair cannot finish: "+shortage)
 	}
 }
 

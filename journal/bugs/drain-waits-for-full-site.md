@@ -1,4 +1,4 @@
-# A drain waits silently while another site is full (open)
+# A drain waits silently while another site is full
 
 **Found by** a model acting as an independent tester.
 
@@ -6,6 +6,7 @@
 
 **Cause.** From reading, `canShrink` keeps a home shard at five voters while an unused failure domain is full. The commands compare the usable failure domains only with `replicas`.
 
-**Fix.** None was tried. The commands could end and name the full node.
+**Fix.** Status has a problem that names the full nodes, and both commands end with it. The shard still waits: with three voters it would tolerate one failure less
+for good, to save an operator from freeing space.
 
-**Test.** `TestDrainEndsOrStatusExplainsItWhileAnotherSiteIsFull` is expected to fail.
+**Test.** `TestStatusNamesTheFullSiteThatADrainWaitsFor`.

@@ -3,6 +3,7 @@ package fabric_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/operations"
 	"github.com/bivane/fabric/internal/placement/repair"
@@ -256,7 +256,7 @@ func TestStatusCountsTheMovesOfTheLastMinute(t *testing.T) {
 }
 
 // journal/bugs/drain-waits-for-full-site.md
-func TestDrainEndsOrStatusExplainsItWhileAnotherSiteIsFull(t *testing.T) {
+func TestStatusNamesTheFullSiteThatADrainWaitsFor(t *testing.T) {
 	c := newCluster(t)
 	target, domainsWithSpace := &wire.Target{Site: c.Nodes()[0].Self.Site}, map[string]bool{}
 	for _, node := range c.Nodes() {
@@ -269,11 +269,17 @@ func TestDrainEndsOrStatusExplainsItWhileAnotherSiteIsFull(t *testing.T) {
 	earlierProblems := c.collectStatus().Problems
 	require.NoError(t, c.setDraining(target, true))
 	c.RunFor(2 * time.Minute)
-	symptom := c.removeTarget(target, operations.RemoveDrained)
-	if symptom != nil && len(c.collectStatus().Problems) > len(earlierProblems) {
-		symptom = nil
+	require.Error(t, c.removeTarget(target, operations.RemoveDrained))
+	problems := c.collectStatus().Problems
+	require.Len(t, problems, len(earlierProblems)+1)
+	full := c.getSiteNodes(5)
+	require.Contains(t, strings.Join(problems, "\n"), fmt.Sprintf("one of the full nodes %q", full[0].Self.Name))
+
+	for _, node := range full {
+		node.Do(func() { getFabric(node).SetDiskLow(false) })
 	}
-	knownbug.ExpectFailure(t, symptom)
+	c.RunFor(time.Minute)
+	require.NoError(t, c.removeTarget(target, operations.RemoveDrained))
 }
 
 // The slowdown makes the census and the audit last as long as those of 200,000 documents.
