@@ -1,15 +1,16 @@
 # A commit waits for a throttled transfer
 
-**Found by** a tester, which is a model. It is open.
+**Found by** a tester, which is a model.
 
 **Symptom.** One follower was down while 8 documents each got a snapshot of 30 MiB. The other then lost its disk, and both started.
 The documents were writable after 15 to 18 s, and the promise is 10 s.
 
 **Cause.** Neither follower acknowledges an edit before it has the whole state, and those transfers share `transfer_mbit`.
 
-**Why it stays.** The two promises conflict. A follower that acknowledged without the state could not serve the edit after the loss
-of the owner's disk. So one copy of each document, 240 MiB, must leave the owner first. At the default 134 Mbit/s that takes 15 s in any order.
-Sending one document at a time would help the first ones, but not the last. Exempting these transfers would break the limit,
-which protects the edits of other documents on the same link. No change was tried.
+**Options.** A follower that acknowledged without the state could not serve the edit after the loss of the owner's disk. So one copy of each document, 240 MiB,
+must leave the owner first, which takes 15 s at the default 134 Mbit/s in any order. Only exceeding the limit helps.
 
-**Test.** `TestDocumentIsWritableWhileBothFollowersAwaitATransfer` is expected to fail.
+**Fix.** The transfers that a group needs for a quorum, and no further one, bypass the limit at both ends, in the class of reads. Other transfers wait while those use the rate.
+The edits of other documents do not depend on the limit, because the uplink paces large messages and sends small ones first. A document that only a repair has opened keeps the limit.
+
+**Tests.** `TestDocumentIsWritableWhileBothFollowersAwaitATransfer` and `TestOnlyOneTransferOfAGroupExceedsTheRateLimit`.

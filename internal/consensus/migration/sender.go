@@ -65,6 +65,7 @@ type sender struct {
 	windowBytes int
 	// reservedBytes is what the transfer holds of the node's memory budget.
 	reservedBytes int
+	reservedClass admission.Class
 	// isWaiting is set while the next chunk waits for the link, the memory budget or the throttle.
 	isWaiting, isStopped bool
 }
@@ -136,6 +137,21 @@ func (s *sender) sendKeepalive() {
 
 func (s *sender) isLive() bool { return s.export != nil && !s.export.HasBacklog() }
 
+// restoresQuorum reports whether the group needs this transfer for its next commit, besides those that started earlier.
+func (s *sender) restoresQuorum() bool {
+	configuration := s.replica.Configuration()
+	if s.replica.IsBackground() || !location.HasVoter(configuration, s.replicaID) {
+		return false
+	}
+	transfers := s.migrator.outbound[s.replica]
+	earlier := transfers[:slices.Index(transfers, s)]
+	return !location.HasQuorum(configuration, func(voter *wire.Member) bool {
+		status := s.replica.MemberStatus(voter.ReplicaId)
+		hasState := !status.NeedsState || slices.ContainsFunc(earlier, func(other *sender) bool { return other.replicaID == voter.ReplicaId })
+		return hasState && !status.IsLost && status.Peer.IsAvailable()
+	})
+}
+
 // hasEmptyFirstChunk reports whether the transfer sends no state until the member has answered.
 func (s *sender) hasEmptyFirstChunk() bool { return s.mayHaveCopy || s.relayRefusalCount > 0 }
 
@@ -152,6 +168,9 @@ func (s *sender) queueChunk() {
 		return
 	}
 	s.isWaiting = true
+	if restoresQuorum := s.restoresQuorum(); restoresQuorum != s.priority.GetRestoresQuorum() {
+		s.priority = &wire.Priority{Repair: s.priority.GetRepair(), SavingPerByte: s.priority.GetSavingPerByte(), RestoresQuorum: restoresQuorum}
+	}
 	sizeBytes, isLive := chunkBytes, s.isLive()
 	if !isNew {
 		sizeBytes, isLive = s.window[len(s.calls)].SizeVT(), s.window[len(s.calls)].IsLive
@@ -229,8 +248,10 @@ func (s *sender) readChunk() {
 
 // reserveMemory changes the transfer's part of the memory budget to sizeBytes.
 func (s *sender) reserveMemory(sizeBytes int) {
-	s.migrator.env.Admission.Reserve(getClass(s.priority), sizeBytes-s.reservedBytes)
-	s.reservedBytes = sizeBytes
+	controller := s.migrator.env.Admission
+	controller.Release(s.reservedClass, s.reservedBytes)
+	s.reservedClass, s.reservedBytes = getClass(s.priority), sizeBytes
+	controller.Reserve(s.reservedClass, s.reservedBytes)
 }
 
 func (s *sender) handleAck(reply *wire.Message, err error) {

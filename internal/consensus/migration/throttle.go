@@ -19,6 +19,8 @@ const (
 	// maxPassedCost bounds the requests whose order is fixed before a more urgent one can arrive. Passing only one
 	// would make each wait behind all the steps that start further repairs.
 	maxPassedCost = 20 * time.Millisecond
+	// maxUrgentDebt is how long other requests wait after the last one that restores a quorum.
+	maxUrgentDebt = 200 * time.Millisecond
 	// Savings order only the moves that arrive in one priorityPeriod, so that none starves.
 	priorityPeriod = 4 * time.Second
 )
@@ -26,10 +28,14 @@ const (
 var errQueueFull = errors.New("the admission queue is full")
 
 func getClass(priority *wire.Priority) admission.Class {
-	if priority.GetRepair() {
+	switch {
+	case priority.GetRestoresQuorum():
+		return admission.Read
+	case priority.GetRepair():
 		return admission.Repair
+	default:
+		return admission.Move
 	}
-	return admission.Move
 }
 
 // throttle holds one direction of a node's transfers to the configured byte rate. The node's admission
@@ -70,6 +76,10 @@ func newThrottle(env *host.Environment, bytesPerSecond int) *throttle {
 
 // enqueueRequest calls added.done when the request may pass, or with an error if the queue is full.
 func (t *throttle) enqueueRequest(added *throttleRequest) {
+	if added.priority.GetRestoresQuorum() {
+		t.admitUrgent(added)
+		return
+	}
 	if t.requestCount >= maxQueueLength {
 		added.done(errQueueFull)
 		return
@@ -81,6 +91,19 @@ func (t *throttle) enqueueRequest(added *throttleRequest) {
 	t.requestCount++
 	t.activateClass(class)
 	t.timer.RunWithin(max(0, t.reservedUntil-t.env.Clock.Now()))
+}
+
+// admitUrgent lets added exceed the rate, and makes the other requests wait while such ones use all of it. The uplink
+// still sends edits first.
+func (t *throttle) admitUrgent(added *throttleRequest) {
+	now := t.env.Clock.Now()
+	t.reservedUntil = max(t.reservedUntil, min(t.addDuration(added.sizeBytes), now+maxUrgentDebt))
+	t.env.Admission.Defer(getClass(added.priority), added.cost, func() { added.done(nil) })
+}
+
+// addDuration returns the value of reservedUntil after sizeBytes more.
+func (t *throttle) addDuration(sizeBytes int) time.Duration {
+	return max(t.reservedUntil, t.env.Clock.Now()-burstDuration) + time.Duration(sizeBytes)*time.Second/time.Duration(t.bytesPerSecond)
 }
 
 func (r *throttleRequest) precedes(other *throttleRequest) bool {
@@ -119,7 +142,7 @@ func (t *throttle) admitQueued() {
 		t.readyClasses.Pop(class)
 		t.passedCosts[class] += next.cost
 		t.activateClass(class)
-		t.reservedUntil = max(t.reservedUntil, now-burstDuration) + time.Duration(next.sizeBytes)*time.Second/time.Duration(t.bytesPerSecond)
+		t.reservedUntil = t.addDuration(next.sizeBytes)
 		t.env.Admission.Defer(class, next.cost, func() {
 			t.requestCount--
 			next.done(refusal)

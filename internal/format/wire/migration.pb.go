@@ -26,8 +26,10 @@ type Priority struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repair        bool                   `protobuf:"varint,1,opt,name=repair,proto3" json:"repair,omitempty"`
 	SavingPerByte float64                `protobuf:"fixed64,2,opt,name=saving_per_byte,json=savingPerByte,proto3" json:"saving_per_byte,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The group commits nothing until the transfer ends, so no rate limit delays it.
+	RestoresQuorum bool `protobuf:"varint,3,opt,name=restores_quorum,json=restoresQuorum,proto3" json:"restores_quorum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Priority) Reset() {
@@ -72,6 +74,13 @@ func (x *Priority) GetSavingPerByte() float64 {
 		return x.SavingPerByte
 	}
 	return 0
+}
+
+func (x *Priority) GetRestoresQuorum() bool {
+	if x != nil {
+		return x.RestoresQuorum
+	}
+	return false
 }
 
 // Reserve asks a node to admit a replica of the message's key.
@@ -858,10 +867,11 @@ var File_bivane_wire_v1_migration_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebivane/wire/v1/migration.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"J\n" +
+	"\x1ebivane/wire/v1/migration.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"s\n" +
 	"\bPriority\x12\x16\n" +
 	"\x06repair\x18\x01 \x01(\bR\x06repair\x12&\n" +
-	"\x0fsaving_per_byte\x18\x02 \x01(\x01R\rsavingPerByte\"\x82\x02\n" +
+	"\x0fsaving_per_byte\x18\x02 \x01(\x01R\rsavingPerByte\x12'\n" +
+	"\x0frestores_quorum\x18\x03 \x01(\bR\x0erestoresQuorum\"\x82\x02\n" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x124\n" +

@@ -28,6 +28,7 @@ func (m *Priority) CloneVT() *Priority {
 	r := new(Priority)
 	r.Repair = m.Repair
 	r.SavingPerByte = m.SavingPerByte
+	r.RestoresQuorum = m.RestoresQuorum
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -288,6 +289,16 @@ func (m *Priority) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoresQuorum {
+		i--
+		if m.RestoresQuorum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.SavingPerByte != 0 {
 		i -= 8
@@ -1007,6 +1018,9 @@ func (m *Priority) SizeVT() (n int) {
 	if m.SavingPerByte != 0 {
 		n += 9
 	}
+	if m.RestoresQuorum {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1347,6 +1361,26 @@ func (m *Priority) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.SavingPerByte = float64(math.Float64frombits(v))
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoresQuorum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoresQuorum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
