@@ -199,7 +199,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Three `bivane doc` commands did something other than what they reported](bugs/doc-command-reports.md)
 - [Limits that were documented after a failing run (open)](bugs/documented-limits.md)
 - [The wait for a drain never ended while replicas could not move](bugs/drain-waits-for-ever.md)
-- [A drain waits silently while another site is full (open)](bugs/drain-waits-for-full-site.md)
+- [A drain waits silently while another site is full](bugs/drain-waits-for-full-site.md)
 - [A restore by 6312968 does not name the group that it replaced](bugs/earlier-restore-names-no-group.md)
 - [An edit from a pagehide listener that was older than the client was lost](bugs/early-pagehide-listener.md)
 - [An edit after an unpaired high surrogate damaged the next character (partly open)](bugs/edit-after-unpaired-surrogate.md)
@@ -346,7 +346,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A restore never ended if its node owned a large document of the file](bugs/restore-waits-for-own-memory.md)
 - [A checkpoint that was resumed twice acknowledged edits that were never stored](bugs/resumed-checkpoint.md)
 - [The retry of a large Yjs import got a terminal 413, although it was stored](bugs/retried-yjs-import-refused.md)
-- [A displaced document does not return to its retained copy on a nearly low disk (open)](bugs/return-ignores-retained-copy.md)
+- [A displaced document does not return to its retained copy on a nearly low disk](bugs/return-ignores-retained-copy.md)
 - [Disks that returned after a revival gave a document two owners](bugs/returned-disks-give-two-owners.md)
 - [Text in a reloaded subdocument was called saved and never stored](bugs/reused-yjs-ids.md)
 - [A home shard was revived from a replica that repair had replaced](bugs/revival-from-replaced-replica.md)

@@ -158,7 +158,9 @@ func (s *Split) applyMarks(marks []*wire.DutyMark) {
 // truncateArchived removes the entries that a snapshot has replaced and that the archive has.
 func (s *Split) truncateArchived() {
 	if replacedIndex := s.state.ReplacedIndex; replacedIndex > 0 {
-		s.log.TruncateLog(min(replacedIndex, s.GetMark(wire.Duty_DUTY_ARCHIVE).Index))
+		archivedIndex := s.GetMark(wire.Duty_DUTY_ARCHIVE).Index
+		s.log.TruncateLog(min(replacedIndex, archivedIndex))
+		s.discardReplacedSnapshots(archivedIndex)
 	}
 }
 

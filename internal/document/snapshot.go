@@ -133,6 +133,7 @@ func (c *Content) compactState(state *wire.DocumentState, snapshot *wire.Snapsho
 }
 
 func (s *Split) applySnapshot(index uint64, command *wire.DocumentCommand) {
+	replacedIndexes := append(s.state.ReplacedSnapshotIndexes, s.state.SnapshotIndex)
 	s.state.SnapshotIndex, s.state.IsSnapshotOpaque = index, command.Snapshot.IsOpaque
 	firstNeededIndex := s.content.compactState(&s.state, command.Snapshot)
 	if len(command.PartIndexes) > 0 {
@@ -143,10 +144,29 @@ func (s *Split) applySnapshot(index uint64, command *wire.DocumentCommand) {
 	for _, large := range s.state.LargeEdits {
 		firstNeededIndex = min(firstNeededIndex, large.PartIndexes[0])
 	}
+	s.state.ReplacedSnapshotIndexes = slices.DeleteFunc(replacedIndexes, func(replaced uint64) bool { return replaced < firstNeededIndex })
 	if s.state.ReplacedIndex = 0; command.KeepsUnarchived {
 		s.state.ReplacedIndex = firstNeededIndex - 1
 		s.truncateArchived()
 	} else {
 		s.log.TruncateLog(firstNeededIndex - 1)
+		s.discardReplacedSnapshots(index)
+	}
+}
+
+// discardReplacedSnapshots frees the replaced snapshots up to lastIndex, which no truncation reaches if their seq is not the last.
+// It keeps the newest, because a follower that lacks the successor of a discarded one needs a transfer.
+func (s *Split) discardReplacedSnapshots(lastIndex uint64) {
+	for replaced := s.state.ReplacedSnapshotIndexes; len(replaced) > 1 && replaced[0] <= lastIndex; replaced = replaced[1:] {
+		s.state.ReplacedSnapshotIndexes = replaced[1:]
+		// The replica may have continued a transfer from one that had discarded the entry already.
+		index, command := s.content.readCommand(replaced[0])
+		if index != replaced[0] {
+			continue
+		}
+		if len(command.Edits) == 0 {
+			command.PartIndexes = append(command.PartIndexes, index)
+		}
+		s.log.NoteReplacedEntries(command.PartIndexes, replaced[1])
 	}
 }

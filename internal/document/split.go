@@ -38,6 +38,7 @@ type Log interface {
 	ScanCommands(start uint64, visit func(*wire.Entry) bool)
 	TruncateLog(index uint64)
 	NoteControlEntry(index uint64)
+	NoteReplacedEntries(indexes []uint64, successorIndex uint64)
 	TryRead(operation func()) bool
 	HasDiskPressure() bool
 	AdmitWrite(limit host.DiskPressure) *wire.Error
@@ -90,6 +91,12 @@ func (s *Split) Content() *Content { return &s.content }
 
 // ContentBytes returns the size of the snapshot and of the edits after it.
 func (s *Split) ContentBytes() uint64 { return getContentBytes(&s.state) }
+
+// GetStoredContentBytes returns the ContentBytes of the checkpoint in values.
+func GetStoredContentBytes(values Values) uint64 {
+	stored, _ := values.Get(stateName)
+	return getContentBytes(disk.Decode[wire.DocumentState](stored))
+}
 
 func getContentBytes(state *wire.DocumentState) uint64 {
 	return state.SnapshotBytes + state.EditBytes - state.CompactedBytes

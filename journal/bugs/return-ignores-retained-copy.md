@@ -1,4 +1,4 @@
-# A displaced document does not return to its retained copy on a nearly low disk (open)
+# A displaced document does not return to its retained copy on a nearly low disk
 
 **Found by** a model that tested the [disk reservations](transfers-overfill-node.md), which cause it. They stay, because repairs filled disks without them.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The admission reserves space for the whole document, although the transfer would continue from the copy.
 
-**Fix.** None was tried. The node learns only during the transfer whether its copy is still usable.
+**Fix.** The admission subtracts the size in the copy's checkpoint. The node learns only during the transfer whether the copy is usable, but an unusable one is deleted
+then, so the disk grows by the difference in either case.
 
-**Test.** `TestDocumentReturnsToItsRetainedCopyWithoutSpareDiskSpace` is expected to fail.
+**Test.** `TestDocumentReturnsToItsRetainedCopyWithoutSpareDiskSpace`.

@@ -47,8 +47,23 @@ func (m *Migrator) HasRefusedSize(key string, node *wire.Node) bool {
 	return found && m.env.Clock.Now() < expiresAt
 }
 
+// countNewBytes returns how much a state of stateBytes adds to the disk. It either continues the retained copy of key, or replaces it.
+func (m *Migrator) countNewBytes(key string, stateBytes uint64) uint64 {
+	if stateBytes <= chunkBytes {
+		return stateBytes
+	}
+	var copyBytes uint64
+	if unfinished := m.inboundByKey[key]; unfinished != nil {
+		copyBytes = unfinished.copyBytes
+	} else {
+		copyBytes = m.handler.GetCopyBytes(key)
+	}
+	return stateBytes - min(stateBytes, copyBytes)
+}
+
 // admitStateSize returns errNoDiskSpace unless stateBytes of key fit beside the other imports.
 func (m *Migrator) admitStateSize(key string, stateBytes uint64) error {
+	stateBytes = m.countNewBytes(key, stateBytes)
 	addedBytes := int64(stateBytes)
 	if unfinished := m.inboundByKey[key]; unfinished != nil {
 		addedBytes -= unfinished.reservedBytes

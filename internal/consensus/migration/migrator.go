@@ -55,6 +55,8 @@ type Handler interface {
 	CheckCapacity() error
 	// IsDrainingOrFull reports whether this node refuses even the replicas that it has admitted.
 	IsDrainingOrFull() bool
+	// GetCopyBytes returns the size of this node's retained copy of key, or 0 if it has none.
+	GetCopyBytes(key string) uint64
 	// IsSpilling reports whether this node leaves key to other sites.
 	IsSpilling(key string) bool
 	// ChooseFollowers returns count nodes to hold the other voters of a group that this node will

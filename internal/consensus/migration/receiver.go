@@ -29,6 +29,8 @@ type receiver struct {
 	expiry     *host.Timer
 	// reservedBytes is the import's part of diskBudget.reservedBytes.
 	reservedBytes int64
+	// copyBytes is the part of the state that a retained copy had already.
+	copyBytes uint64
 }
 
 // HandleChunk takes a chunk from an owner, or from the target of a move that relays it.
@@ -113,8 +115,10 @@ func (m *Migrator) storeChunk(from *link.Peer, key string, chunk *wire.Chunk) (*
 		if chunk.Header == nil && m.inboundByKey[key] == nil && len(m.inbound) >= maxInboundCount {
 			return nil, fmt.Errorf("%d inbound transfers are unfinished", maxInboundCount)
 		}
+		newBytes := m.countNewBytes(key, chunk.StateBytes)
 		transfer = m.startReceiver(key, chunk.TransferId)
-		m.disk.reserveSpace(transfer, chunk.StateBytes)
+		transfer.copyBytes = chunk.StateBytes - newBytes
+		m.disk.reserveSpace(transfer, newBytes)
 	}
 	if transfer == nil || chunk.Number > transfer.chunkCount {
 		return nil, fmt.Errorf("chunk %d is out of order", chunk.Number)

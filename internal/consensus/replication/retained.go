@@ -46,6 +46,14 @@ func (e *Engine) takeCopy(key string) *wire.RetainedCopy {
 	return disk.Decode[wire.RetainedCopy](value)
 }
 
+// InspectCopy runs inspect on the values of the retained copy of key, if there is one. Damage ends that early.
+func (e *Engine) InspectCopy(key string, inspect func(Values)) {
+	if value, found := e.env.Disk.Get(disk.TableRetainedCopy.Key(key)); found {
+		id := storageID(disk.Decode[wire.RetainedCopy](value).StorageId)
+		id.catchDamage(func() { inspect(Values{store: e.env.Disk, id: id}) })
+	}
+}
+
 // DiscardCopy deletes the retained copy of key, if there is one.
 func (e *Engine) DiscardCopy(key string) {
 	if retained := e.takeCopy(key); retained != nil {

@@ -31,7 +31,7 @@ func (r *Replica) TruncateLog(index uint64) {
 		index = export.limitTruncation(index)
 	}
 	state, firstIndex := r.state, getFirstIndex(r.state)
-	if index < firstIndex || index > r.log.Truncated().Index && !r.log.TruncatePrefix(index) {
+	if index < firstIndex || !r.truncateRaftLog(index) {
 		return
 	}
 	r.getLogStore().deleteEntries(firstIndex, index+1)
@@ -46,6 +46,27 @@ func (r *Replica) NoteControlEntry(index uint64) {
 	if noted := r.state.ControlIndexes; len(noted) == 0 || index > noted[len(noted)-1] {
 		r.state.ControlIndexes = append(noted, index)
 	}
+}
+
+// NoteReplacedEntries is NoteControlEntry for earlier commands, which nothing reads once the entry at successorIndex is applied.
+//
+// It moves Raft's start of the log past that entry. An import continues only from a sender whose start is not earlier, and so
+// never lacks a command that its sender still needs.
+func (r *Replica) NoteReplacedEntries(indexes []uint64, successorIndex uint64) {
+	state, firstIndex := r.state, getFirstIndex(r.state)
+	if !r.truncateRaftLog(successorIndex) {
+		return
+	}
+	state.FirstIndex = firstIndex
+	state.ControlIndexes = slices.DeleteFunc(slices.Concat(state.ControlIndexes, indexes), func(index uint64) bool { return index < firstIndex })
+	slices.Sort(state.ControlIndexes)
+	state.ControlIndexes = slices.Compact(state.ControlIndexes)
+	r.applier.writeCheckpoint()
+}
+
+// truncateRaftLog makes Raft's log start after index, or later, and reports whether the log was readable.
+func (r *Replica) truncateRaftLog(index uint64) bool {
+	return index <= r.log.Truncated().Index || r.log.TruncatePrefix(index)
 }
 
 // dropControlEntries deletes the old control entries, except while a new member may need them.
@@ -65,7 +86,7 @@ func (r *Replica) dropControlEntries() {
 		return
 	}
 	firstIndex, lastIndex := getFirstIndex(state), dropped[len(dropped)-1]
-	if lastIndex > r.log.Applied().Index || !r.log.TruncatePrefix(lastIndex) {
+	if lastIndex > r.log.Applied().Index || !r.truncateRaftLog(lastIndex) {
 		return
 	}
 	r.getLogStore().deleteEach(dropped)

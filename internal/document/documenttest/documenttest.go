@@ -147,6 +147,7 @@ func (l *memoryLog) Configuration() *wire.Configuration       { return &l.config
 func (l *memoryLog) History() (historyID, generation uint64)  { return 1, 0 }
 func (l *memoryLog) ScheduleFlush()                           {}
 func (l *memoryLog) StoredAt() []string                       { return nil }
+func (l *memoryLog) NoteReplacedEntries([]uint64, uint64)     {}
 func (l *memoryLog) NoteControlEntry(uint64)                  {}
 func (l *memoryLog) HasDiskPressure() bool                    { return false }
 func (l *memoryLog) AdmitWrite(host.DiskPressure) *wire.Error { return nil }

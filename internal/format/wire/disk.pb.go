@@ -1297,9 +1297,11 @@ type DocumentState struct {
 	// If not 0, the entries up to this index are in the log only until the archive has them.
 	ReplacedIndex uint64 `protobuf:"varint,344,opt,name=replaced_index,json=replacedIndex,proto3" json:"replaced_index,omitempty"`
 	// The epoch of the newest stored EpochStart, or 0 if that is unknown.
-	LastEpoch     uint64 `protobuf:"varint,220,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastEpoch uint64 `protobuf:"varint,220,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// The log indexes of the snapshots that a later one has replaced, and that follow an entry which is still needed. In order.
+	ReplacedSnapshotIndexes []uint64 `protobuf:"varint,240,rep,packed,name=replaced_snapshot_indexes,json=replacedSnapshotIndexes,proto3" json:"replaced_snapshot_indexes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *DocumentState) Reset() {
@@ -1484,6 +1486,13 @@ func (x *DocumentState) GetLastEpoch() uint64 {
 		return x.LastEpoch
 	}
 	return 0
+}
+
+func (x *DocumentState) GetReplacedSnapshotIndexes() []uint64 {
+	if x != nil {
+		return x.ReplacedSnapshotIndexes
+	}
+	return nil
 }
 
 // FenceCounts holds the lowest count that an attempt of each kind must carry (I11). It is immutable. Appends
@@ -2154,7 +2163,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12!\n" +
 	"\fpart_indexes\x18\x02 \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xc7\a\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x84\b\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -2181,7 +2190,8 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"duty_marks\x18\xd7\x02 \x03(\v2\x18.bivane.disk.v1.DutyMarkR\tdutyMarks\x12&\n" +
 	"\x0ereplaced_index\x18\xd8\x02 \x01(\x04R\rreplacedIndex\x12\x1e\n" +
 	"\n" +
-	"last_epoch\x18\xdc\x01 \x01(\x04R\tlastEpochJ\x04\b\x06\x10\a\"\xe3\x01\n" +
+	"last_epoch\x18\xdc\x01 \x01(\x04R\tlastEpoch\x12;\n" +
+	"\x19replaced_snapshot_indexes\x18\xf0\x01 \x03(\x04R\x17replacedSnapshotIndexesJ\x04\b\x06\x10\a\"\xe3\x01\n" +
 	"\vFenceCounts\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\x04R\x06others\x12\x14\n" +

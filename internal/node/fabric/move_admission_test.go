@@ -13,7 +13,6 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -209,24 +208,15 @@ func TestDocumentReturnsToItsRetainedCopyWithoutSpareDiskSpace(t *testing.T) {
 	}
 	c.RunFor(2 * time.Minute)
 	require.False(t, isAtHome())
-	runWithSpareBytes := func(spareBytes int64) {
-		for _, node := range siteNodes {
-			node.Do(func() { getFabric(node).SetSpareDiskBytes(spareBytes) })
-		}
-		c.RunFor(5 * time.Minute)
-	}
 	for _, node := range siteNodes {
 		node.Start()
 	}
 	c.RunFor(time.Second)
-	runWithSpareBytes(largeDocumentBytes / 2)
-	var symptom error
-	if !isAtHome() {
-		symptom = errors.New("the home site has no voter 5 minutes after its return")
+	for _, node := range siteNodes {
+		node.Do(func() { getFabric(node).SetSpareDiskBytes(largeDocumentBytes / 2) })
 	}
-	runWithSpareBytes(1 << 30)
+	c.RunFor(5 * time.Minute)
 	require.True(t, isAtHome())
-	knownbug.ExpectFailure(t, symptom)
 }
 
 // journal/bugs/follower-size-refusal-fails-move.md

@@ -1,7 +1,6 @@
 package fabric_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -13,9 +12,9 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 // A move to targetSiteIndex sends the document to learnerCount nodes.
@@ -201,21 +200,19 @@ func TestRetryGetsItsOriginalEpochAfterManyMovesAndASnapshot(t *testing.T) {
 
 func TestMoveTransfersNoReplacedSnapshot(t *testing.T) {
 	const snapshotCount, snapshotBytes = 8, 1 << 20
-	c, _ := startTransferCluster(t, 16<<20, 2, 1)
+	c, edits := startTransferCluster(t, 16<<20, 2, 1)
 	owner := c.listRankedReplicas()[0]
+	var snapshot *wire.Snapshot
 	for seed := range byte(snapshotCount) {
-		snapshot := makeLargeSnapshot(1, seed)
+		snapshot = makeLargeSnapshot(1, seed)
 		snapshot.Data = snapshot.Data[:snapshotBytes]
 		c.startSnapshots(0, snapshot)()
 	}
 	c.RunFor(time.Minute)
 	c.startDistantMove()
 	require.True(t, c.RunUntil(time.Minute, c.hasMoved))
-	var symptom error
-	if sentBytes := getFabric(owner).Statistics().Migration.SentBytes; sentBytes > 4*snapshotBytes {
-		symptom = fmt.Errorf("the move of a snapshot of %d bytes sent %d bytes", snapshotBytes, sentBytes)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.LessOrEqual(t, getFabric(owner).Statistics().Migration.SentBytes, uint64(4*snapshotBytes))
+	c.checkSnapshotAndEdits(snapshot, edits[1])
 }
 
 func TestDocumentIsWritableWhileBothFollowersAwaitATransfer(t *testing.T) {
@@ -228,14 +225,31 @@ func TestDocumentIsWritableWhileBothFollowersAwaitATransfer(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	restartOnEmptyDisk(replicas[2])
 	replicas[1].Start()
-	var symptom error
-	for healedAt := c.Now(); c.submitAppend(0, newAppend(4, "d")).Error != nil; c.RunFor(100 * time.Millisecond) {
-		require.Less(t, c.Now()-healedAt, 2*time.Minute)
-		if c.Now()-healedAt > 10*time.Second {
-			symptom = errors.New("an edit failed more than 10 s after the last fault")
-		}
+	healedAt := c.Now()
+	for ; c.submitAppend(0, newAppend(4, "d")).Error != nil; c.RunFor(100 * time.Millisecond) {
+		require.Less(t, c.Now()-healedAt, timeouts.Recovery)
 	}
-	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestOnlyOneTransferOfAGroupExceedsTheRateLimit(t *testing.T) {
+	const bytesPerSecond = 256 << 10
+	c, _ := startTransferCluster(t, bytesPerSecond, 1, 1)
+	replicas := c.listRankedReplicas()
+	replicas[1].Crash()
+	c.appendEdits(0, 2, "b")
+	c.appendEdits(0, 3, "c")
+	snapshot := makeLargeSnapshot(3, 1)
+	c.startSnapshots(0, snapshot)()
+	restartOnEmptyDisk(replicas[2])
+	replicas[1].Start()
+	healedAt := c.Now()
+	for c.submitAppend(0, newAppend(4, "d")).Error != nil {
+		c.RunFor(100 * time.Millisecond)
+	}
+	c.RunFor(2 * time.Second)
+	limitBytes := len(snapshot.Data) + int((c.Now()-healedAt).Seconds()*bytesPerSecond)
+	require.Less(t, limitBytes, 2*len(snapshot.Data), "the limit allows both transfers")
+	require.Less(t, int(getFabric(replicas[0]).Statistics().Migration.SentBytes), limitBytes)
 }
 
 // journal/bugs/relay-queues-exceed-memory.md

@@ -195,6 +195,12 @@ func (w wiring) IsDrainingOrFull() bool {
 	return w.overlay.LocalNode().Draining || w.hasMaxReplicas() || w.isDiskLow
 }
 
+// GetCopyBytes implements migration.Handler.
+func (w wiring) GetCopyBytes(key string) (sizeBytes uint64) {
+	w.engine.InspectCopy(key, func(values replication.Values) { sizeBytes = document.GetStoredContentBytes(values) })
+	return sizeBytes
+}
+
 // CheckCapacity implements migration.Handler.
 func (w wiring) CheckCapacity() error {
 	switch {

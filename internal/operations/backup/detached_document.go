@@ -86,6 +86,7 @@ func (readOnlyLog) TruncateLog(uint64)      {}
 func (readOnlyLog) NoteControlEntry(uint64) {}
 func (readOnlyLog) HasDiskPressure() bool   { return false }
 
+func (readOnlyLog) NoteReplacedEntries([]uint64, uint64)     {}
 func (readOnlyLog) AdmitWrite(host.DiskPressure) *wire.Error { return nil }
 
 func (readOnlyLog) ReplyWhenConfirmed(reply func(*wire.Response), build func() *wire.Response) {
