@@ -75,7 +75,10 @@ func (b *bootHistory) noteQueryDelivery(delivered namedCall, batch *wire.QueryBa
 	sent := b.undeliveredQueries[delivered.id]
 	if index := slices.IndexFunc(sent, func(other *wire.QueryBatch) bool { return proto.Equal(other, batch) }); index >= 0 {
 		b.queries[delivered] = append(b.queries[delivered], sent[index])
-		b.undeliveredQueries[delivered.id] = slices.Delete(sent, index, index+1)
+		// Two peers may get equal fingerprints with one call ID, and a duplicate for one must not take the other's batch.
+		if len(batch.Hashes) == 0 {
+			b.undeliveredQueries[delivered.id] = slices.Delete(sent, index, index+1)
+		}
 	}
 }
 
