@@ -59,6 +59,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [request-path.md](decisions/request-path.md): deadlines, admission and batches between the gateway and the owner, and a storm that tests them.
 - [client-expiry.md](decisions/client-expiry.md): forgetting past clients without applying a retry twice.
 - [final-answers.md](decisions/final-answers.md): keeping an abandoned attempt from taking effect after its request was answered.
+- [tenant-shares.md](decisions/tenant-shares.md): keeping one tenant's flood from delaying the others.
 - [presence.md](decisions/presence.md): keeping cursors correct across moves, failovers and disconnections.
 - [conditional-append.md](decisions/conditional-append.md): keeping nearby editors from starving a distant one.
 - [large-snapshots.md](decisions/large-snapshots.md): writing a large snapshot in parts.

@@ -48,6 +48,7 @@ func newOverloadCommand() *cobra.Command {
 	flags.IntVar(&options.DocumentCount, "documents", 5000, "documents that are edited, opened or read")
 	flags.IntVar(&options.Processors, "processors", 1, "GOMAXPROCS of each node; the clients use the remaining cores")
 	flags.BoolVar(&options.UsesRealDisk, "real-disk", false, "keep the data in the temporary directory, with real syncs")
+	flags.BoolVar(&options.HasTenants, "tenants", false, "require tokens, and make the load and the typist two tenants")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first port (default: free ports)")
 	flags.StringVar(&options.NodeBinary, "node-binary", "", "bivane `executable` (default: the one beside bivane-bench)")
 	return command

@@ -289,6 +289,8 @@ type Request struct {
 	EarlyId uint64 `protobuf:"fixed64,45,opt,name=early_id,json=earlyId,proto3" json:"early_id,omitempty"`
 	// For Create and Delete: equal in all attempts, so that each recognizes the effect of another.
 	RequestId uint64 `protobuf:"fixed64,46,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The hash of the tenant whose share of each node the request uses, or 0. A node that ignores it limits nobody.
+	Tenant uint32 `protobuf:"fixed32,280,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Append
@@ -452,6 +454,13 @@ func (x *Request) GetEarlyId() uint64 {
 func (x *Request) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *Request) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
 	}
 	return 0
 }
@@ -4273,7 +4282,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xe1\f\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xfa\f\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -4298,7 +4307,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x13is_fenced_by_client\x18  \x01(\bR\x10isFencedByClient\x12\x19\n" +
 	"\bearly_id\x18- \x01(\x06R\aearlyId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18. \x01(\x06R\trequestId\x120\n" +
+	"request_id\x18. \x01(\x06R\trequestId\x12\x17\n" +
+	"\x06tenant\x18\x98\x02 \x01(\aR\x06tenant\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +
 	"\bsnapshot\x18\n" +

@@ -41,6 +41,7 @@ func (m *Request) CloneVT() *Request {
 	r.IsFencedByClient = m.IsFencedByClient
 	r.EarlyId = m.EarlyId
 	r.RequestId = m.RequestId
+	r.Tenant = m.Tenant
 	if rhs := m.RouteToken; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1338,6 +1339,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Tenant != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Tenant))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc5
 	}
 	if m.RequestId != 0 {
 		i -= 8
@@ -5120,6 +5129,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.RequestId != 0 {
 		n += 10
 	}
+	if m.Tenant != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7438,6 +7450,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Request_ShardBatchRead{ShardBatchRead: v}
 			}
 			iNdEx = postIndex
+		case 280:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			m.Tenant = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 340:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRead", wireType)

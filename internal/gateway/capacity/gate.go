@@ -60,6 +60,19 @@ func (g *Gate) AdmitRequest(class admission.Class, sizeBytes int) *protocol.Erro
 	return nil
 }
 
+// CheckTenant is CheckShare with the refusal as a client's error.
+func (g *Gate) CheckTenant(tenant admission.Tenant, class admission.Class) *protocol.Error {
+	if retryAfter, isAdmitted := g.CheckShare(tenant, class); !isAdmitted {
+		return newRefusal("the token's tenant has more requests waiting than its share of this node allows", retryAfter)
+	}
+	return nil
+}
+
+// WaitForTenant repeats CheckTenant until it succeeds, ctx ends or timeout has passed.
+func (g *Gate) WaitForTenant(ctx context.Context, timeout time.Duration, tenant admission.Tenant, class admission.Class) *protocol.Error {
+	return retryRefusals(ctx, timeout, func() *protocol.Error { return g.CheckTenant(tenant, class) })
+}
+
 // AdmitOpen is AdmitRequest in the class Read. Refusing an open also refuses the edits behind it, so one that
 // hasEdits passes a backlog of reads. It starts with its first edit, so it passes only while such starts are prompt.
 func (g *Gate) AdmitOpen(sizeBytes int, hasEdits bool) *protocol.Error {

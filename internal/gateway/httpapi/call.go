@@ -85,6 +85,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 		return nil, protocol.NewError(protocol.CodeUnavailable, "the client closed the connection before the request could start")
 	}
 	request.HistoryId, request.ElapsedMs = c.target.HistoryID, uint32(time.Since(c.receivedAt).Milliseconds())
+	request.Tenant = uint32(c.target.Tenant)
 	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) { responses <- response })
 	timeouts := time.NewTicker(service.RequestTimeout)
 	defer timeouts.Stop()

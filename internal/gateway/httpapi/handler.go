@@ -147,6 +147,7 @@ func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 		return failure
 	}
 	c.target.Subject, c.target.IsBot, c.target.MayAppend = grant.Subject(), grant.IsBot(), grant.Allows(c.target.DocumentID, auth.Write)
+	c.target.Tenant = grant.Tenant()
 	if failure = c.parseInput(selected); failure != nil {
 		return failure
 	}
@@ -160,6 +161,10 @@ func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 	if failure = c.checkEventLoop(); failure != nil {
 		return failure
 	}
+	if failure = c.config.Gate.WaitForTenant(c.request.Context(), capacity.MaxAdmissionWait-arrival.Wait, c.target.Tenant, class); failure != nil {
+		return failure
+	}
+	arrival.Wait = time.Since(c.receivedAt)
 	if failure = c.config.Gate.WaitForAdmission(c.request.Context(), arrival, class, callBytes); failure != nil {
 		return failure
 	}

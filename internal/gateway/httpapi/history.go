@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/copying"
 	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 type versionsBody struct {
@@ -95,7 +96,7 @@ func (c *call) createOrCopy() *protocol.Error {
 	if failure := cmp.Or(c.query.failure, protocol.ValidateDocumentID(sourceID), c.authorizeMore(sourceID, request.GetSourcePermission())); failure != nil {
 		return failure
 	}
-	isNew, failure := copying.CopyDocument(c.config.Service, c.config.Gate, request)
+	isNew, failure := copying.CopyDocument(service.TenantService{Service: c.config.Service, Tenant: c.target.Tenant}, c.config.Gate, request)
 	if failure == nil {
 		c.writeCreated(isNew)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -35,6 +36,7 @@ type Target struct {
 	// HistoryID is 0 or the history that the document must have.
 	HistoryID uint64
 	Subject   string
+	Tenant    admission.Tenant
 	// IsBot is set if the token's edits do not affect placement.
 	IsBot bool
 	// MayAppend is set if the token of an HTTP request grants write.

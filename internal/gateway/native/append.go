@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -62,7 +63,9 @@ func (s *session) admitAppend(request *protocol.Append, size int) *protocol.Erro
 		return failure
 	}
 	if s.refusal == nil || request.FirstClientSeq != s.refusedEnd {
-		s.refusal = s.connection.config.Gate.AdmitEdit(size)
+		if s.refusal = s.connection.checkTenant(s.tenant, admission.Edit); s.refusal == nil {
+			s.refusal = s.connection.config.Gate.AdmitEdit(size)
+		}
 	}
 	s.refusedEnd = request.FirstClientSeq + uint64(len(request.Edits))
 	return s.refusal

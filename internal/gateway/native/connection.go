@@ -25,6 +25,8 @@ type connection struct {
 	upload *announcedUpload
 	busy   busyState
 	spill  spillState
+	// hasTenant is set by the first valid token. The reader owns it.
+	hasTenant bool
 
 	// mutex guards sessions and orders calls to the Service. Those may block, so the event loop
 	// never takes it.
@@ -175,6 +177,23 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 		return newViolation("the message with ID %d has no known body", message.Id)
 	}
 	return nil
+}
+
+// checkTenant refuses work of class beyond the share of tenant. The connection counts toward the tenant of its first valid token.
+func (c *connection) checkTenant(tenant admission.Tenant, class admission.Class) *protocol.Error {
+	if !c.hasTenant {
+		c.hasTenant = true
+		if refusal := c.config.Hub.CheckConnectionShare(tenant); refusal != nil {
+			c.goAway(refusal)
+			return refusal
+		}
+		c.socket.SetTenant(tenant)
+	}
+	refusal := c.config.Gate.CheckTenant(tenant, class)
+	if refusal != nil {
+		c.socket.RecordClass(admission.Read) // Other tenants' edits are read first.
+	}
+	return refusal
 }
 
 func (c *connection) countRequest(class admission.Class) {

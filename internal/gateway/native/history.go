@@ -6,7 +6,9 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/copying"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // convertRead is convertRequest for a Read.
@@ -35,16 +37,20 @@ func convertVersions(response *wire.Response) *protocol.VersionPage {
 func (c *connection) handleCopy(id uint32, request *protocol.Request) error {
 	operation := request.GetCopy()
 	copied := copying.Request{SourceID: operation.SourceId, TargetID: request.DocumentId, AtSeq: operation.AtSeq}
-	_, targetRefusal := c.config.Verifier.Authorize(request.Token, copied.TargetID, auth.Write)
+	grant, targetRefusal := c.config.Verifier.Authorize(request.Token, copied.TargetID, auth.Write)
 	_, sourceRefusal := c.config.Verifier.Authorize(operation.SourceToken, copied.SourceID, copied.GetSourcePermission())
-	if failure := cmp.Or(validateRequest(request), protocol.ValidateDocumentID(copied.SourceID), targetRefusal, sourceRefusal); failure != nil {
+	failure := cmp.Or(validateRequest(request), protocol.ValidateDocumentID(copied.SourceID), targetRefusal, sourceRefusal)
+	if failure == nil {
+		failure = c.checkTenant(grant.Tenant(), admission.Read)
+	}
+	if failure != nil {
 		c.sendResponse(id, &protocol.Response{Error: failure})
 		return nil
 	}
 	return c.startRequest(id, func(finish func()) {
 		go func() {
 			defer finish()
-			isNew, failure := copying.CopyDocument(c.config.Service, c.config.Gate, copied)
+			isNew, failure := copying.CopyDocument(service.TenantService{Service: c.config.Service, Tenant: grant.Tenant()}, c.config.Gate, copied)
 			c.sendResponse(id, &protocol.Response{Error: failure, Created: isNew})
 		}()
 	})

@@ -32,7 +32,10 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 		if request.GetListDocuments() != nil || request.GetReadChanges() != nil {
 			authorize = c.config.Verifier.AuthorizePrefix
 		}
-		_, failure = authorize(request.Token, request.DocumentId, permission)
+		var grant *auth.Grant
+		if grant, failure = authorize(request.Token, request.DocumentId, permission); failure == nil {
+			converted.Tenant, failure = uint32(grant.Tenant()), c.checkTenant(grant.Tenant(), admission.Read)
+		}
 	}
 	if failure != nil {
 		c.sendResponse(id, &protocol.Response{Error: failure})

@@ -26,8 +26,9 @@ type session struct {
 	handle               service.Session
 	grant                *auth.Grant
 	stopWatch            func()
-	// subject is that of the first token. It is constant once the session is open.
+	// subject and tenant are those of the first token. They are constant once the session is open.
 	subject string
+	tenant  admission.Tenant
 	// lastPlacement is the one that the client last received. The event loop owns it.
 	lastPlacement *protocol.Placement
 	echo          echoHold
@@ -68,7 +69,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 		s.sendClosed(failure)
 		return
 	}
-	if refusal := c.config.Gate.AdmitOpen(openBytes, open.Editor && open.GetHasEdits()); refusal != nil {
+	if refusal := s.admitOpen(open.Editor && open.GetHasEdits()); refusal != nil {
 		s.stopWatch()
 		s.sendClosed(refusal)
 		return
@@ -78,7 +79,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	s.subject = s.grant.Subject()
 	options := service.OpenOptions{
 		DocumentID: open.DocumentId, ClientID: open.ClientId, Editor: open.Editor, After: open.After, SkipHistory: open.SkipHistory,
-		Subject: s.subject, HistoryID: open.HistoryId, KeepsDeleted: open.GetKeepDeleted(),
+		Subject: s.subject, Tenant: s.tenant, HistoryID: open.HistoryId, KeepsDeleted: open.GetKeepDeleted(),
 		IsBot: s.grant.IsBot(), IsHidden: open.GetHidden(), IsProvisional: open.GetProvisional(),
 	}
 	// Both are hints, so unusable values are dropped.
@@ -96,6 +97,18 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	} else {
 		s.handle = c.config.Service.Open(options, s)
 	}
+}
+
+func (s *session) admitOpen(hasEdits bool) *protocol.Error {
+	class := admission.Read
+	if hasEdits {
+		class = admission.Edit
+	}
+	s.tenant = s.grant.Tenant()
+	if refusal := s.connection.checkTenant(s.tenant, class); refusal != nil {
+		return refusal
+	}
+	return s.connection.config.Gate.AdmitOpen(openBytes, hasEdits)
 }
 
 // finishOpen runs when the Open has its answer, on any goroutine.

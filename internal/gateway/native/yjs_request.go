@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -33,7 +34,8 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) erro
 	target.ComparesContent, target.IsDryRun = store.GetClientId() == "", store.GetIsDryRun()
 	grant, refusal := c.config.Verifier.Authorize(request.Token, request.DocumentId, auth.Write)
 	if refusal = cmp.Or(validateRequest(request), refusal); refusal == nil {
-		target.Subject, target.IsBot = grant.Subject(), grant.IsBot()
+		target.Subject, target.IsBot, target.Tenant = grant.Subject(), grant.IsBot(), grant.Tenant()
+		refusal = c.checkTenant(target.Tenant, admission.Read)
 	}
 	switch {
 	case store != nil:

@@ -75,8 +75,10 @@ type Hub struct {
 	// finds every connection whose client may have sent a message.
 	upgradeMutex sync.RWMutex
 
-	mutex        sync.Mutex
-	connections  map[*Conn]struct{}
+	mutex       sync.Mutex
+	connections map[*Conn]admission.Tenant
+	// tenantCounts omits admission.NoTenant.
+	tenantCounts map[admission.Tenant]int
 	shuttingDown bool
 }
 
@@ -94,11 +96,12 @@ func NewHub(limits Limits, gate *capacity.Gate, turn *Turn) *Hub {
 	limits.MessagesPerSecond = cmp.Or(limits.MessagesPerSecond, DefaultMessagesPerSecond)
 	limits.WriteTimeout = cmp.Or(limits.WriteTimeout, defaultWriteTimeout)
 	return &Hub{
-		startedAt:   time.Now(),
-		limits:      limits,
-		turn:        cmp.Or(turn, &Turn{}),
-		gate:        gate,
-		connections: map[*Conn]struct{}{},
+		startedAt:    time.Now(),
+		limits:       limits,
+		turn:         cmp.Or(turn, &Turn{}),
+		gate:         gate,
+		connections:  map[*Conn]admission.Tenant{},
+		tenantCounts: map[admission.Tenant]int{},
 	}
 }
 
@@ -137,7 +140,7 @@ func (h *Hub) Upgrade(w http.ResponseWriter, r *http.Request, options Options) (
 	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	h.connections[conn] = struct{}{}
+	h.connections[conn] = admission.NoTenant
 	return conn, nil
 }
 
@@ -155,12 +158,6 @@ func (h *Hub) checkUpgrade(r *http.Request) *protocol.Error {
 		return protocol.NewError(protocol.CodeOverloaded, "the node has reached its limit of %d connections", h.limits.MaxConnections)
 	}
 	return nil
-}
-
-func (h *Hub) removeConnection(conn *Conn) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	delete(h.connections, conn)
 }
 
 // Shutdown refuses new connections and closes the open ones. When ctx ends it stops waiting for

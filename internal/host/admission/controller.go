@@ -50,9 +50,10 @@ type Controller struct {
 	// editsActiveUntil is editActivityPeriod after the last event of the class Edit.
 	editsActiveUntil atomic.Int64
 	cachedBytes      atomic.Int64
-	// startTokens and eventWait belong to the event loop too.
+	// startTokens, eventWait and shares belong to the event loop too.
 	startTokens [ClassCount]startTokens
 	eventWait   time.Duration
+	shares      shares
 
 	mutex        sync.Mutex
 	events       *Queue[event]
@@ -67,11 +68,15 @@ type Controller struct {
 	refusalCounts [ClassCount]uint64
 	// refusingUntil is MaxDelay after the last refusal of a user's request.
 	refusingUntil time.Duration
+	// refusedTenants has those whose work of a class waits for MaxDelay.
+	refusedTenants    map[tenantClass]struct{}
+	shareRefusalCount uint64
 }
 
 // New returns an idle controller with no limit on memory.
 func New(config Config) *Controller {
 	c := &Controller{config: config, events: NewQueue[event](int64(editTurnDuration)), starts: NewQueue[waitingStart](0), memory: newMemoryBudget()}
+	c.refusedTenants = map[tenantClass]struct{}{}
 	c.progress.isIdle.Store(true)
 	return c
 }

@@ -47,6 +47,7 @@ func (c *Controller) sampleDelay(now time.Duration) {
 		delay = max(delay, now-deadline)
 	}
 	c.meanDelay.recordSample(now, delay)
+	c.shares.peakDelay = max(c.shares.peakDelay, delay, c.clientDelays[Edit])
 }
 
 // getWait returns the age of the oldest queued event of class.

@@ -7,6 +7,8 @@ type Statistics struct {
 	Classes [ClassCount]ClassStatistics
 	// UsedBytes is the estimate of live memory that Admit compares with CapacityBytes.
 	UsedBytes, CapacityBytes int
+	// ShareRefusalCount counts the refusals of CheckShare.
+	ShareRefusalCount uint64
 }
 
 // ClassStatistics describes the work of one class.
@@ -25,6 +27,7 @@ func (c *Controller) GetStatistics() Statistics {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	statistics := Statistics{UsedBytes: c.memory.unreservedBytes + c.memory.reservedBytes, CapacityBytes: c.memory.capacityBytes}
+	statistics.ShareRefusalCount = c.shareRefusalCount
 	for class := range ClassCount {
 		statistics.Classes[class] = ClassStatistics{
 			Delay: c.getDelay(class, now), RunDuration: c.runDurations[class],

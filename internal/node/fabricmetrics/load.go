@@ -11,6 +11,7 @@ func (l *metricList) addLoadMetrics(controller *admission.Controller) {
 	l.addFlag("overloaded", controller.IsOverloaded(), "1 while requests wait 100 ms or more for the event loop, or are refused.")
 	l.addGauge("memory_used_bytes", statistics.UsedBytes, "Estimate of the live memory.")
 	l.addGauge("memory_capacity_bytes", statistics.CapacityBytes, "Live memory at which the node refuses requests, derived from memory_mb.")
+	l.addMetric(prometheus.CounterValue, "tenant_refusals_total", nil, float64(statistics.ShareRefusalCount), "Checks that found a tenant beyond its share.")
 	for index, class := range statistics.Classes {
 		labels := prometheus.Labels{"class": admission.Class(index).String()}
 		l.addMetric(prometheus.GaugeValue, "loop_delay_seconds", labels, class.Delay.Seconds(),

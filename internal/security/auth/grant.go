@@ -4,11 +4,15 @@ package auth
 
 import (
 	"crypto"
+	"crypto/sha256"
+	"encoding/binary"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // Permission is one kind of access.
@@ -43,7 +47,8 @@ func SignToken(key crypto.Signer, claims *Claims) (string, error) {
 type Grant struct {
 	claims Claims
 	// key verified the signature.
-	key publicKey
+	key    publicKey
+	tenant admission.Tenant
 }
 
 // unrestricted is the grant of every client of a node without authentication.
@@ -51,6 +56,21 @@ var unrestricted = &Grant{claims: Claims{Prefix: new(""), Permissions: []Permiss
 
 // Subject returns the "sub" claim, or "" without one.
 func (g *Grant) Subject() string { return g.claims.Subject }
+
+// Tenant identifies the token's prefix, or else its subject, or else its document. It is equal at all nodes.
+// A node without authentication has only admission.NoTenant.
+func (g *Grant) Tenant() admission.Tenant { return g.tenant }
+
+func (c *Claims) computeTenant() admission.Tenant {
+	name := "subject " + c.Subject
+	if c.Prefix != nil && *c.Prefix != "" {
+		name = "prefix " + strings.TrimSuffix(*c.Prefix, "/")
+	} else if c.Document != nil && c.Subject == "" {
+		name = "document " + *c.Document
+	}
+	hash := sha256.Sum256([]byte(name))
+	return admission.Tenant(max(1, binary.BigEndian.Uint32(hash[:])))
+}
 
 // IsBot reports whether the "placement" claim is false.
 func (g *Grant) IsBot() bool { return g.claims.Placement != nil && !*g.claims.Placement }

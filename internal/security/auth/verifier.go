@@ -158,6 +158,7 @@ func (v *Verifier) parseToken(token string, keys []publicKey) (grant *Grant, err
 		var parsed *jwt.Token
 		parsed, err = v.parser.ParseWithClaims(token, &grant.claims, func(*jwt.Token) (any, error) { return key, nil })
 		if err == nil {
+			grant.tenant = grant.claims.computeTenant()
 			return grant, v.checkRestrictions(parsed.Header, &grant.claims)
 		}
 		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {

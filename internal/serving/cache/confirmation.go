@@ -114,6 +114,9 @@ func mergeRequests(readers []reader, now time.Duration) *wire.Request {
 	merged.ElapsedMs, read.KnownSeq = math.MaxUint32, 0
 	for _, other := range readers {
 		merged.ElapsedMs = min(merged.ElapsedMs, other.request.ElapsedMs+uint32((now-other.arrivedAt).Milliseconds()))
+		if merged.Tenant != other.request.Tenant {
+			merged.Tenant = 0 // Nobody waits for another tenant's share.
+		}
 		if len(merged.RouteToken) == 0 {
 			merged.RouteToken = other.request.RouteToken
 		}

@@ -45,7 +45,9 @@ func (s *Service) Submit(documentID string, request *wire.Request, done func(*wi
 		s.Fabric.Submit(documentID, request, done)
 		return true
 	}
-	s.Admission.Post(class, func() { s.Admission.PaceStart(class, start) })
+	s.Admission.Post(class, func() {
+		s.Admission.UseShare(admission.Tenant(request.Tenant), class, service.EstimateCost(request), func() { s.Admission.PaceStart(class, start) })
+	})
 }
 
 // estimateElapsed returns how much of its time a request has used that has waited here for wait. On a busy node it

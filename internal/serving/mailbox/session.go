@@ -14,6 +14,7 @@ import (
 // wait for the queue of opens.
 type session struct {
 	service *Service
+	tenant  admission.Tenant
 	// runEditEvent is allocated once for all edits.
 	runEditEvent func()
 
@@ -58,7 +59,7 @@ type pendingAppend struct {
 
 // Open implements service.Service.
 func (s *Service) Open(options service.OpenOptions, listener service.Listener) service.Session {
-	opened := &session{service: s, opening: &opening{options: options, listener: listener, receivedAt: s.Now()}}
+	opened := &session{service: s, tenant: options.Tenant, opening: &opening{options: options, listener: listener, receivedAt: s.Now()}}
 	opened.runEditEvent = func() { opened.runEvent(admission.Edit) }
 	opened.addCall(admission.Read, func(*calls) {})
 	return opened
@@ -119,7 +120,40 @@ func (s *session) addCall(class admission.Class, record func(*calls)) {
 	}
 }
 
+// runEvent leaves the calls in the session while it waits for its tenant's share, so that later edits join them.
 func (s *session) runEvent(class admission.Class) {
+	if controller := s.service.Admission; !controller.HasShare(s.tenant) {
+		s.mutex.Lock()
+		cost := s.estimateCost(&s.calls)
+		s.mutex.Unlock()
+		if cost > 0 {
+			controller.AwaitShare(s.tenant, class, cost, func() { s.startCalls(class) })
+			return
+		}
+	}
+	s.startCalls(class)
+}
+
+func (s *session) estimateCost(pending *calls) (cost time.Duration) {
+	if s.opening != nil && !pending.hasClose {
+		cost = service.EstimateOpenCost(&s.opening.options)
+	}
+	if len(pending.appends) > 0 {
+		cost += service.AppendCost
+	}
+	for _, next := range pending.appends {
+		cost += service.EstimateEditCost(next.edits)
+	}
+	return cost
+}
+
+func (s *session) startCalls(class admission.Class) {
+	if s.tenant != admission.NoTenant {
+		s.mutex.Lock()
+		cost := s.estimateCost(&s.calls)
+		s.mutex.Unlock()
+		s.service.Admission.ChargeShare(s.tenant, cost)
+	}
 	if s.opened == nil {
 		s.service.Admission.PaceStart(class, func() bool { return s.takeCalls(class) })
 	} else {

@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const (
@@ -88,8 +89,11 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 		arrived.dispatchRequest()
 		return
 	}
-	class := ClassifyRequest(request)
-	retryAfter, isAdmitted := r.env.Admission.Admit(class, sizeBytes+requestOverheadBytes)
+	class, tenant := ClassifyRequest(request), admission.Tenant(request.Tenant)
+	retryAfter, isAdmitted := r.env.Admission.CheckShare(tenant, class)
+	if isAdmitted {
+		retryAfter, isAdmitted = r.env.Admission.Admit(class, sizeBytes+requestOverheadBytes)
+	}
 	if !isAdmitted {
 		refusal := wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "node %q admits no more requests of class %q", r.env.Self.Name, class)
 		refusal.Error.RetryAfterMs, refusal.ForwardCount = uint32(retryAfter.Milliseconds()), request.ForwardCount
@@ -99,7 +103,9 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	arrived.admittedBytes = sizeBytes + requestOverheadBytes
 	r.admitted[arrived] = struct{}{}
 	r.sweepTimer.RunWithin(max(0, arrived.deadline-r.env.Clock.Now()) + minSweepDelay)
-	r.env.Admission.Post(class, arrived.dispatchRequest)
+	r.env.Admission.Post(class, func() {
+		r.env.Admission.UseShare(tenant, class, service.EstimateCost(request), arrived.dispatchRequest)
+	})
 }
 
 // dispatchRequest runs after each wait of the request: in the queue, for an election or for a forward.

@@ -122,7 +122,9 @@ func (t *route) scheduleResend() {
 
 // CopyRequest returns a new attempt of request: the fields that reach the owner unchanged.
 func CopyRequest(request *wire.Request) *wire.Request {
-	return &wire.Request{Operation: request.Operation, HistoryId: request.HistoryId, FenceCount: request.FenceCount, RequestId: request.RequestId}
+	return &wire.Request{
+		Operation: request.Operation, HistoryId: request.HistoryId, FenceCount: request.FenceCount, RequestId: request.RequestId, Tenant: request.Tenant,
+	}
 }
 
 // stampRequest returns an attempt of request that follows record. hasAbandoned says whether this node

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
@@ -40,6 +41,8 @@ type OpenOptions struct {
 	ClientID string
 	// Subject is that of the client's token. It owns the session's presence and edits.
 	Subject string
+	// Tenant is that of the client's token.
+	Tenant admission.Tenant
 	// HistoryID is the history that the client has seen, or 0. The session ends with HISTORY_CHANGED,
 	// and its appends are refused, once the document has another than this or than it had at the open.
 	HistoryID uint64

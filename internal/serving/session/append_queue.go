@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/routing"
@@ -24,6 +25,7 @@ const slowAnswerDelay = 500 * time.Millisecond
 type appendQueue struct {
 	manager *Manager
 	key     string
+	tenant  admission.Tenant
 	// historyID is 0 until the session knows its history.
 	historyID uint64
 	// routeToken is the client's, until the first answer. An append has priority, so it may overtake the open.
@@ -127,7 +129,7 @@ func (q *appendQueue) sendBatch(index int) int {
 		member.phase, member.sentAt = appendInFlight, q.manager.env.Clock.Now()
 	}
 	first, wasOldest := q.unfinished[index], index == 0
-	request := &wire.Request{HistoryId: q.historyID, RouteToken: q.routeToken, Operation: &wire.Request_Append{Append: edits}}
+	request := &wire.Request{Tenant: uint32(q.tenant), HistoryId: q.historyID, RouteToken: q.routeToken, Operation: &wire.Request_Append{Append: edits}}
 	request.SetElapsed(first.sentAt - first.receivedAt)
 	// After a retryable error, the client itself repeats an attempt that may still arrive.
 	request.HasAbandonedAttempt = wasOldest && edits.FirstClientSeq <= q.failedClientSeq

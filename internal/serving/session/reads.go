@@ -3,9 +3,11 @@ package session
 import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/cache"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // readTimeout is the age at which a read without a page gets an error, whatever it waits for. The router and
@@ -38,8 +40,15 @@ func (m *Manager) readWithDeadline(key string, request *wire.Request, done func(
 	})
 	demand = m.cache.Read(key, request, m.chooseUpstream(key, wire.Tier_TIER_GATEWAY), cache.LargePage, func(response *wire.Response) {
 		timer.Stop()
+		m.chargePage(admission.Tenant(request.Tenant), response.Page)
 		answer(response)
 	})
+}
+
+func (m *Manager) chargePage(tenant admission.Tenant, page *wire.Page) {
+	if tenant != admission.NoTenant {
+		m.env.Admission.ChargeShare(tenant, service.EstimatePageCost(page))
+	}
 }
 
 // upstream is the cache.Upstream of the reads that do not subscribe. That of the others is their feed.

@@ -65,7 +65,7 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 	gatewayFeed := m.getFeed(feedID{location.DocumentKey(options.DocumentID), wire.Tier_TIER_GATEWAY})
 	opened := &session{
 		feed: gatewayFeed, options: options, listener: listener, cursor: options.After,
-		appends: appendQueue{manager: m, key: gatewayFeed.key, historyID: options.HistoryID, routeToken: options.RouteToken},
+		appends: appendQueue{manager: m, key: gatewayFeed.key, historyID: options.HistoryID, routeToken: options.RouteToken, tenant: options.Tenant},
 	}
 	gatewayFeed.sessions = append(gatewayFeed.sessions, opened)
 	if options.Editor {
@@ -128,7 +128,7 @@ func (s *session) catchUp() {
 	if s.options.SkipHistory {
 		read.Limit = new(uint32(0))
 	}
-	request := &wire.Request{RouteToken: s.options.RouteToken, Operation: &wire.Request_Read{Read: read}}
+	request := &wire.Request{Tenant: uint32(s.options.Tenant), RouteToken: s.options.RouteToken, Operation: &wire.Request_Read{Read: read}}
 	if read.KeepDeleted {
 		request.HistoryId = s.options.HistoryID // Another history refuses the session, so it must not get the flag.
 	}
@@ -164,6 +164,7 @@ func (s *session) handleRead(response *wire.Response) {
 		return
 	}
 	page := response.Page
+	s.feed.manager.chargePage(s.options.Tenant, page)
 	s.isReading = false
 	if s.phase != phaseOpen {
 		s.phase = phaseOpen

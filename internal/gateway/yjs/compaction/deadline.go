@@ -19,7 +19,10 @@ const maxDeadlineBytes = 1 << 20
 
 var errDeadlineExceeded = protocol.NewError(protocol.CodeUnavailable, "the request could not finish before its deadline")
 
-type deadlineKey struct{}
+type (
+	deadlineKey struct{}
+	tenantKey   struct{}
+)
 
 // sharedDeadline belongs to the goroutine of one client's request.
 type sharedDeadline struct {
@@ -32,7 +35,7 @@ type sharedDeadline struct {
 // attachDeadline returns the context of a client's request with a body of bodyBytes.
 func attachDeadline(ctx context.Context, target httpapi.Target, bodyBytes int) context.Context {
 	deadline := &sharedDeadline{receivedAt: cmp.Or(target.ReceivedAt, time.Now()), isDisabled: bodyBytes > maxDeadlineBytes}
-	return context.WithValue(ctx, deadlineKey{}, deadline)
+	return context.WithValue(context.WithValue(ctx, tenantKey{}, uint32(target.Tenant)), deadlineKey{}, deadline)
 }
 
 // getDeadline returns nil unless the steps of ctx share a deadline.

@@ -130,6 +130,7 @@ func (h *Handler) submitRequest(ctx context.Context, documentID string, request 
 		defer func(submittedAt time.Time) { deadline.submittedDuration += time.Since(submittedAt) }(time.Now())
 	}
 	responses := make(chan *wire.Response, 1)
+	request.Tenant, _ = ctx.Value(tenantKey{}).(uint32)
 	h.config.Service.Submit(documentID, request, func(response *wire.Response) { responses <- response })
 	select {
 	case response := <-responses:

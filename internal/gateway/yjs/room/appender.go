@@ -3,6 +3,7 @@ package room
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -138,7 +139,7 @@ func (a *appender) admitEdit(ctx context.Context, sizeBytes int) bool {
 	if c.socket.AcquireWithContext(ctx, sizeBytes) != nil {
 		return false
 	}
-	if c.handler.config.Gate.WaitToAdmitEdit(ctx, sizeBytes) != nil {
+	if gate := c.handler.config.Gate; gate.WaitForTenant(ctx, math.MaxInt64, c.tenant, admission.Edit) != nil || gate.WaitToAdmitEdit(ctx, sizeBytes) != nil {
 		c.socket.Release(sizeBytes)
 		return false
 	}

@@ -3,6 +3,7 @@ package room
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"strings"
@@ -21,6 +22,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/upload"
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -61,6 +63,7 @@ type connection struct {
 	appender  *appender
 	sequencer *sequencer
 	isBot     bool
+	tenant    admission.Tenant
 	// heldWait covers the updates of sequencer, and appendWait those of appender.
 	heldWait, appendWait updateWait
 
@@ -85,6 +88,9 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	if failure == nil && grant.Allows(documentID, auth.Write) {
 		failure = h.config.Queue.AdmitWriter()
 	}
+	if failure == nil {
+		failure = h.admitTenant(r.Context(), grant.Tenant())
+	}
 	// A client sends updates as soon as the handshake succeeds, and a refused connection stores none. So a retryable refusal
 	// precedes the upgrade. A terminal one is a close code, because a browser cannot read the status of a handshake.
 	if failure.GetRetryable() {
@@ -104,6 +110,11 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	c.openDocument(documentID, grant, query.KeepsDeleted)
 }
 
+// admitTenant delays its refusal, because a y-websocket client ignores retry hints.
+func (h *Handler) admitTenant(ctx context.Context, tenant admission.Tenant) *protocol.Error {
+	return cmp.Or(h.config.Gate.WaitForTenant(ctx, capacity.MaxAdmissionWait, tenant, admission.Read), h.config.Hub.CheckConnectionShare(tenant))
+}
+
 func (c *connection) handleDrain() {
 	if !c.isRefused.Load() {
 		c.room.resumeMember(c)
@@ -111,7 +122,9 @@ func (c *connection) handleDrain() {
 }
 
 func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDeleted bool) {
-	options := service.OpenOptions{DocumentID: documentID, Subject: grant.Subject()}
+	options := service.OpenOptions{DocumentID: documentID, Subject: grant.Subject(), Tenant: grant.Tenant()}
+	c.tenant = options.Tenant
+	c.socket.SetTenant(c.tenant)
 	if grant.Allows(documentID, auth.Write) {
 		options.Editor, options.KeepsDeleted, options.IsBot = true, keepsDeleted, grant.IsBot()
 	}
@@ -123,7 +136,7 @@ func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDel
 // joinRoom takes the options that the client and its token determine. HandleEnd must follow.
 func (c *connection) joinRoom(options service.OpenOptions) {
 	h := c.handler
-	c.room, c.sessionID, c.subject, c.isBot = h.acquireRoom(options.DocumentID), generateClientID(), options.Subject, options.IsBot
+	c.room, c.sessionID, c.subject, c.isBot = h.acquireRoom(options.DocumentID, options.Tenant), generateClientID(), options.Subject, options.IsBot
 	options.ClientID, options.SkipHistory, options.IgnoresPresence = c.sessionID, true, true
 	if options.Editor {
 		h.addWriter(c)

@@ -30,6 +30,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -151,13 +152,13 @@ func (h *Handler) Shutdown(ctx context.Context) {
 	waitUntil(ctx, h.config.Queue.IsBlocked)
 }
 
-func (h *Handler) acquireRoom(documentID string) *room {
+func (h *Handler) acquireRoom(documentID string, tenant admission.Tenant) *room {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	acquired := h.rooms[documentID]
 	if acquired == nil || acquired.failure.Load() != nil {
 		acquired = newRoom(h, documentID)
-		h.rooms[documentID] = acquired
+		acquired.tenant, h.rooms[documentID] = tenant, acquired
 		h.unreleasedRooms[acquired] = struct{}{}
 		acquired.inbox.updateEvents(func(*events) {})
 	}

@@ -36,7 +36,9 @@ const firstInputTimeout = 2 * time.Second
 type room struct {
 	handler    *Handler
 	documentID string
-	inbox      inbox
+	// tenant is that of the first member, whose share pays for loading the room.
+	tenant admission.Tenant
+	inbox  inbox
 	// Handler.mutex guards referenceCount. released is closed when it returns to 0.
 	referenceCount int
 	released       chan struct{}
@@ -126,7 +128,7 @@ func (r *room) processInbox() {
 
 // openSubscription opens a viewer session, which neither creates the document nor affects its placement.
 func (r *room) openSubscription() {
-	options := service.OpenOptions{DocumentID: r.documentID, ClientID: generateClientID(), After: r.merged.Seq}
+	options := service.OpenOptions{DocumentID: r.documentID, Tenant: r.tenant, ClientID: generateClientID(), After: r.merged.Seq}
 	r.subscription = r.handler.config.Service.Open(options, &r.inbox)
 }
 

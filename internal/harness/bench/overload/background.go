@@ -42,7 +42,7 @@ func (c *httpClient) sendWithRetries(ctx context.Context, method, path string, b
 }
 
 func (r *run) storeDocuments(ctx context.Context, owner *launcher.Node) error {
-	writer := newHTTPClient(owner.ClientURL)
+	writer := newHTTPClient(owner.ClientURL, r.loadToken)
 	err := forEachIndex(r.DocumentCount, func(index int) error {
 		return writer.sendWithRetries(ctx, http.MethodPost, r.getDocumentPath(index)+"/edits", storedEditBytes)
 	})
@@ -89,7 +89,7 @@ var replicaCountPattern = regexp.MustCompile(`(?m)^bivane_stored_replicas (\d+)$
 // countReplicas returns 0 if node does not answer.
 func countReplicas(ctx context.Context, node *launcher.Node) (replicaCount int) {
 	var metrics strings.Builder
-	err := newHTTPClient(node.AdminURL).sendRequest(ctx, http.MethodGet, "/metrics", nil, &metrics)
+	err := newHTTPClient(node.AdminURL, node.Admin().Token).sendRequest(ctx, http.MethodGet, "/metrics", nil, &metrics)
 	if match := replicaCountPattern.FindStringSubmatch(metrics.String()); err == nil && match != nil {
 		replicaCount, _ = strconv.Atoi(match[1])
 	}
@@ -98,7 +98,7 @@ func countReplicas(ctx context.Context, node *launcher.Node) (replicaCount int) 
 
 func (r *run) prepareImport(ctx context.Context) (*workload, error) {
 	source := r.cluster.Nodes()[importSiteCount-1]
-	mover := newHTTPClient(source.ClientURL)
+	mover := newHTTPClient(source.ClientURL, r.loadToken)
 	return newBurst(ctx, 1, func(ctx context.Context, _ int) error {
 		return forEachIndex(r.DocumentCount, func(index int) error {
 			return mover.sendWithRetries(ctx, http.MethodPost, fmt.Sprintf("%s/move?site=%s", r.getDocumentPath(index), r.target.Site), 0)

@@ -15,14 +15,14 @@ import (
 // httpClient sends requests to one port of a node, and retries none.
 type httpClient struct {
 	http.Client
-	baseURL string
+	baseURL, token string
 	// acceptEncoding may be "gzip", and the body is then not decompressed.
 	acceptEncoding string
 }
 
-func newHTTPClient(baseURL string) *httpClient {
+func newHTTPClient(baseURL, token string) *httpClient {
 	transport := &http.Transport{MaxIdleConnsPerHost: math.MaxInt32}
-	return &httpClient{baseURL: baseURL, acceptEncoding: "identity", Client: http.Client{Transport: transport, Timeout: operationTimeout}}
+	return &httpClient{baseURL: baseURL, token: token, acceptEncoding: "identity", Client: http.Client{Transport: transport, Timeout: operationTimeout}}
 }
 
 // sendRequest copies the body of a successful response to output.
@@ -32,6 +32,9 @@ func (c *httpClient) sendRequest(ctx context.Context, method, path string, body 
 		return err
 	}
 	request.Header.Set("Accept-Encoding", c.acceptEncoding)
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
 	response, err := c.Do(request)
 	if err != nil {
 		return err

@@ -87,7 +87,7 @@ func (r *run) prepareHTTPCrowd(ctx context.Context) (*workload, error) {
 		after = page.GetEndSeq(after)
 	}
 	return newBurst(ctx, r.ClientCount, func(ctx context.Context, _ int) error {
-		reader := newHTTPClient(r.target.ClientURL)
+		reader := newHTTPClient(r.target.ClientURL, r.loadToken)
 		reader.acceptEncoding = "gzip"
 		defer reader.CloseIdleConnections()
 		for _, path := range paths {

@@ -15,7 +15,10 @@ const (
 
 // newClient returns a client that knows only the target, so that no other node takes a part of the load.
 func (r *run) newClient(ctx context.Context) (*client.Client, error) {
-	connected, err := client.New(client.Config{Sites: []client.Site{{Name: r.target.Site, URLs: []string{r.target.ClientURL}}}})
+	connected, err := client.New(client.Config{
+		Sites: []client.Site{{Name: r.target.Site, URLs: []string{r.target.ClientURL}}},
+		Token: func(context.Context, string) (string, error) { return r.loadToken, nil },
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -10,8 +10,11 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
 	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/security/auth"
 )
 
 const (
@@ -29,7 +32,9 @@ type Options struct {
 	ClientCount, DocumentCount int
 	Processors, BasePort       int
 	UsesRealDisk               bool
-	NodeBinary                 string
+	// HasTenants gives the load and the typist the tokens of two tenants.
+	HasTenants bool
+	NodeBinary string
 	// TypistCommand, followed by a client URL, calls RunTypist in another process.
 	TypistCommand []string
 }
@@ -42,6 +47,8 @@ type run struct {
 	http      *httpClient
 	output    io.Writer
 	directory string
+	// Both tokens are empty without HasTenants.
+	loadToken, typistToken string
 }
 
 // Run starts a cluster, applies options.Load, and writes the figures of each phase to output.
@@ -65,7 +72,7 @@ func Run(ctx context.Context, options *Options, output io.Writer) error {
 	}
 	cluster, err := launcher.New(launcher.Config{
 		Binary: options.NodeBinary, Directory: directory, Map: world, EmulateDisk: !options.UsesRealDisk,
-		BasePort: options.BasePort, Processors: options.Processors,
+		BasePort: options.BasePort, Processors: options.Processors, RequiresTokens: options.HasTenants,
 		OnExit: func(node *launcher.Node, cause error) { fmt.Fprintf(output, "node %s exited: %v\n", node.Name, cause) },
 	})
 	if err != nil {
@@ -79,12 +86,27 @@ func Run(ctx context.Context, options *Options, output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	target := cluster.Nodes()[0]
-	r := &run{Options: options, cluster: cluster, target: target, http: newHTTPClient(target.ClientURL), output: output, directory: directory}
+	r := &run{Options: options, cluster: cluster, target: target, output: output, directory: directory}
+	if err := r.issueTokens(); err != nil {
+		return err
+	}
+	r.http = newHTTPClient(target.ClientURL, r.loadToken)
 	load, err := prepare(r, ctx)
 	if err != nil {
 		return fmt.Errorf("prepare the load: %w", err)
 	}
 	return r.measurePhases(ctx, load)
+}
+
+func (r *run) issueTokens() (err error) {
+	if !r.HasTenants {
+		return nil
+	}
+	claims := &auth.Claims{Prefix: new("typist"), Permissions: []auth.Permission{auth.Write}}
+	claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(24 * time.Hour))
+	r.loadToken = r.cluster.Token()
+	r.typistToken, err = auth.SignToken(r.cluster.TokenKey(), claims)
+	return err
 }
 
 func (r *run) measurePhases(ctx context.Context, load *workload) error {

@@ -76,7 +76,7 @@ func (t *tally) String() string {
 func (r *run) measurePhase(ctx context.Context, measured phase) error {
 	var typistOutput bytes.Buffer
 	typist := exec.CommandContext(ctx, r.TypistCommand[0], slices.Concat(r.TypistCommand[1:], []string{r.target.ClientURL})...)
-	typist.Stdout = &typistOutput
+	typist.Stdout, typist.Env = &typistOutput, append(typist.Environ(), tokenVariable+"="+r.typistToken)
 	typistInput, err := typist.StdinPipe()
 	if err = errors.Join(err, typist.Start()); err != nil {
 		return err
@@ -87,10 +87,10 @@ func (r *run) measurePhase(ctx context.Context, measured phase) error {
 	)
 	stopMonitors := []func(){
 		repeatTask(ctx, sampleInterval, func() { peakRSSBytes = max(peakRSSBytes, r.target.GetUsage().RSSBytes) }),
-		startProbe(ctx, r.target.ClientURL+typistPath+"?limit=0", &connectionResults),
-		startProbe(ctx, r.target.AdminURL+"/readyz", &adminResults),
-		startProbe(ctx, r.target.AdminURL+"/metrics", &adminResults),
-		startProbe(ctx, r.target.AdminURL+admin.PathStatus, &statusResults),
+		startProbe(ctx, r.target.ClientURL+typistPath+"?limit=0", r.typistToken, &connectionResults),
+		startProbe(ctx, r.target.AdminURL+"/readyz", r.loadToken, &adminResults),
+		startProbe(ctx, r.target.AdminURL+"/metrics", r.loadToken, &adminResults),
+		startProbe(ctx, r.target.AdminURL+admin.PathStatus, r.loadToken, &statusResults),
 	}
 	startedAt, initialCPUTime := time.Now(), r.target.GetUsage().CPUTime
 	measured.generate(&results)
@@ -127,8 +127,8 @@ func repeatTask(ctx context.Context, interval time.Duration, task func()) (stop 
 }
 
 // startProbe requests url repeatedly, each time on a new connection.
-func startProbe(ctx context.Context, url string, results *tally) (stop func()) {
-	prober := newHTTPClient(url)
+func startProbe(ctx context.Context, url, token string, results *tally) (stop func()) {
+	prober := newHTTPClient(url, token)
 	return repeatTask(ctx, probeInterval, func() {
 		startedAt := time.Now()
 		err := prober.sendRequest(ctx, http.MethodGet, "", nil, io.Discard)
@@ -141,7 +141,7 @@ func startProbe(ctx context.Context, url string, results *tally) (stop func()) {
 func (r *run) writeCounters(ctx context.Context) error {
 	for _, node := range r.cluster.Nodes() {
 		var metrics strings.Builder
-		if err := newHTTPClient(node.AdminURL).sendRequest(ctx, http.MethodGet, "/metrics", nil, &metrics); err != nil {
+		if err := newHTTPClient(node.AdminURL, r.loadToken).sendRequest(ctx, http.MethodGet, "/metrics", nil, &metrics); err != nil {
 			return err
 		}
 		lines := slices.DeleteFunc(strings.Split(metrics.String(), "\n"), func(line string) bool {

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"time"
 )
 
 const (
+	tokenVariable    = "BIVANE_TOKEN"
 	typistPath       = "/v1/docs/typist"
 	typingInterval   = 5 * time.Millisecond
 	typistRetryDelay = 100 * time.Millisecond
@@ -20,7 +22,7 @@ const (
 // which include retries, to output. It has its own process, so the load's goroutines do not delay it.
 func RunTypist(ctx context.Context, clientURL string, input io.Reader, output io.Writer) error {
 	var results tally
-	node, clientID, clientSeq := newHTTPClient(clientURL), rand.Text(), 0
+	node, clientID, clientSeq := newHTTPClient(clientURL, os.Getenv(tokenVariable)), rand.Text(), 0
 	stop := repeatTask(ctx, typingInterval, func() {
 		clientSeq++
 		path, startedAt := fmt.Sprintf("%s/edits?client_id=%s&client_seq=%d", typistPath, clientID, clientSeq), time.Now()

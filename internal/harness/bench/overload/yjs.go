@@ -37,7 +37,7 @@ func receiveYjsMessage(ctx context.Context, conn *websocket.Conn, expectedType y
 
 // synchronizeYjsClient returns a y-websocket connection that has received the whole document.
 func (r *run) synchronizeYjsClient(ctx context.Context, documentID string) (*websocket.Conn, error) {
-	conn, _, err := websocket.Dial(ctx, r.target.ClientURL+"/yjs/"+documentID, nil) //nolint:bodyclose // The library closes it.
+	conn, _, err := websocket.Dial(ctx, r.target.ClientURL+"/yjs/"+documentID+"?token="+r.loadToken, nil) //nolint:bodyclose // The library closes it.
 	if err != nil {
 		return nil, err
 	}

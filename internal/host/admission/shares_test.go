@@ -1,0 +1,118 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+const (
+	floodingTenant admission.Tenant = iota + 1
+	otherFloodingTenant
+	typingTenant
+)
+
+const requestCost = 300 * time.Microsecond
+
+// startFlood keeps requestCount requests of tenant in progress. As in a creation, the cost follows the start, in the class Control.
+func (l *testLoop) startFlood(tenant admission.Tenant, requestCount int) (used *time.Duration) {
+	used = new(time.Duration)
+	var submit func()
+	submit = func() {
+		l.Post(admission.Read, func() {
+			l.UseShare(tenant, admission.Read, requestCost, func() {
+				l.Post(admission.Control, func() {
+					l.now, *used = l.now+requestCost, *used+requestCost
+					submit()
+				})
+			})
+		})
+	}
+	for range requestCount {
+		submit()
+	}
+	return used
+}
+
+// startTypist returns the latency of each edit of tenant, which ends with an event of the class Control.
+func (l *testLoop) startTypist(tenant admission.Tenant) *[]time.Duration {
+	var latencies []time.Duration
+	var submit func()
+	submit = func() {
+		submittedAt := l.now
+		l.UseShare(tenant, admission.Edit, requestCost/10, func() {
+			l.Post(admission.Control, func() { latencies = append(latencies, l.now-submittedAt) })
+		})
+		l.clock.Schedule(20*time.Millisecond, submit)
+	}
+	submit()
+	return &latencies
+}
+
+func countAbove(latencies []time.Duration, limit time.Duration) (count int) {
+	for _, latency := range latencies {
+		if latency > limit {
+			count++
+		}
+	}
+	return count
+}
+
+func TestFloodsShareANodeEquallyAndDelayNoOtherTenant(t *testing.T) {
+	const duration = 30 * time.Second
+	loop := newTestLoop()
+	latencies, ownLatencies := loop.startTypist(typingTenant), loop.startTypist(floodingTenant)
+	used, otherUsed := loop.startFlood(floodingTenant, 1000), loop.startFlood(otherFloodingTenant, 100)
+	// The first 1,100 requests start before any delay shows their cost. PaceStart bounds that on a node.
+	loop.runFor(time.Second, 0)
+	*latencies, *ownLatencies, *used, *otherUsed = nil, nil, 0, 0
+	loop.runFor(duration, 0)
+	require.Less(t, countAbove(*latencies, 20*time.Millisecond), len(*latencies)/100)
+	require.Less(t, countAbove(*ownLatencies, 20*time.Millisecond), len(*ownLatencies)/50, "a tenant's edits precede its reads")
+	require.InEpsilon(t, *used, *otherUsed, 0.1)
+	require.Greater(t, *used+*otherUsed, duration*7/10)
+}
+
+func TestTenantThatIsAloneHasTheWholeNode(t *testing.T) {
+	loop := newTestLoop()
+	used := loop.startFlood(floodingTenant, 1000)
+	loop.runFor(10*time.Second, 0)
+	require.InEpsilon(t, 10*time.Second, *used, 0.01)
+}
+
+func TestOnlyTheBacklogOfATenantIsRefused(t *testing.T) {
+	loop := newTestLoop()
+	loop.startTypist(typingTenant)
+	used := loop.startFlood(floodingTenant, 100)
+	loop.runFor(time.Second, 0)
+	isAdmitted := func(tenant admission.Tenant, class admission.Class) bool {
+		retryAfter, isAdmitted := loop.CheckShare(tenant, class)
+		require.Equal(t, isAdmitted, retryAfter == 0)
+		return isAdmitted
+	}
+	require.True(t, isAdmitted(floodingTenant, admission.Read))
+	for range 2 * admission.MaxDelay / requestCost {
+		loop.AwaitShare(floodingTenant, admission.Read, requestCost, func() { loop.ChargeShare(floodingTenant, requestCost) })
+	}
+	require.False(t, isAdmitted(floodingTenant, admission.Read))
+	require.True(t, isAdmitted(floodingTenant, admission.Edit))
+	require.True(t, isAdmitted(typingTenant, admission.Read))
+	loop.runFor(10*time.Second, 0)
+	require.True(t, isAdmitted(floodingTenant, admission.Read))
+	require.Greater(t, *used, 5*time.Second)
+}
+
+func TestDelayWithAnotherCauseLimitsNoModerateTenant(t *testing.T) {
+	loop := newTestLoop()
+	loop.startTypist(typingTenant)
+	loop.saturateClass(admission.Control, 10, time.Millisecond)
+	for range 100 {
+		loop.runFor(50*time.Millisecond, 0)
+		require.True(t, loop.HasShare(floodingTenant))
+		loop.ChargeShare(floodingTenant, 10*time.Millisecond)
+		require.True(t, loop.HasShare(floodingTenant))
+	}
+}

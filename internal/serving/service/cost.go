@@ -1,0 +1,61 @@
+package service
+
+import (
+	"time"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+// These estimate the CPU time that work takes at one node, which counts toward the share of its tenant.
+const (
+	// AppendCost is that of an append, or of a session's batch of them, apart from EstimateEditCost.
+	AppendCost   = 40 * time.Microsecond
+	editCost     = 3 * time.Microsecond
+	byteCost     = 4 * time.Nanosecond
+	readCost     = 100 * time.Microsecond
+	creationCost = 300 * time.Microsecond
+)
+
+// EstimateCost returns the cost of request, without that of a page in its response.
+func EstimateCost(request *wire.Request) time.Duration {
+	switch operation := request.Operation.(type) {
+	case *wire.Request_Append:
+		return AppendCost + EstimateEditCost(operation.Append)
+	case *wire.Request_Read, *wire.Request_Locate:
+		return readCost
+	default:
+		return creationCost + time.Duration(len(request.GetSnapshot().GetData()))*byteCost
+	}
+}
+
+// EstimateEditCost returns what edits add to the cost of the request that carries them.
+func EstimateEditCost(edits *wire.Append) (cost time.Duration) {
+	for _, data := range edits.Edits {
+		cost += editCost + time.Duration(len(data))*byteCost
+	}
+	return cost
+}
+
+// EstimateOpenCost assumes that an editor creates its document.
+func EstimateOpenCost(options *OpenOptions) time.Duration {
+	if options.Editor {
+		return creationCost
+	}
+	return readCost
+}
+
+// EstimatePageCost returns the cost of sending page, which may be nil, to a client.
+func EstimatePageCost(page *wire.Page) time.Duration { return time.Duration(page.SizeVT()) * byteCost }
+
+// TenantService is a Service whose requests use the share of Tenant.
+type TenantService struct {
+	Service
+	Tenant admission.Tenant
+}
+
+// Submit implements Service.
+func (s TenantService) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
+	request.Tenant = uint32(s.Tenant)
+	s.Service.Submit(documentID, request, done)
+}

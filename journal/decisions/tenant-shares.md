@@ -1,0 +1,40 @@
+# Fair shares for tenants
+
+## Problem
+
+Classes order kinds of work, but within one class the order is that of arrival. One tenant's 4,600 creations a second raised the median ack of other documents from 9 to 126 ms.
+The goal is a p99 within 20 ms of an idle node's.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Configured rates for each tenant | Not built. No default suits both a small node and a deployment with one prefix |
+| Fair queueing by tenant in the event loop | Not built. Starting a creation is 1% of its cost. The rest comes with replies and commits, which no tenant's queue holds |
+| Refuse the excess at once | Not built. A refusal costs a quarter of a read, and a session that waits instead merges its edits |
+| One limit for all tenants, which follows the node's delay; the excess waits, and is refused after 1 s | Chosen |
+
+## The signal
+
+Each row is one run of `bivane-bench overload LOAD --tenants --clients 300` on four shared cores, in the phase with 1,000 operations in progress. Each node had one processor.
+The cells have the typist's p50 and p99 in ms, and the load's rate. The idle typist had 8.5 and 11.
+
+| Limit | Creations | Edits | HTTP reads |
+|---|---|---|---|
+| None | 62, 209; 5,200/s | | |
+| Down 30% when the mean delay of 50 ms exceeds 3 ms, up 5% otherwise | 9.5, 38; 2,000/s | 8.9, 46; 15,900/s | 8.7, 38; 6,600/s |
+| Down 30% when the peak delay exceeds 5 ms, up 2% otherwise | 9.0, 21; 1,060/s | 8.8, 20; 9,700/s | 8.4, 19; 2,900/s |
+
+We expected the mean to suffice. It restores the median, but the node then spends a tenth of its time saturated, which is the p99.
+
+## Cost
+
+A prompt node has idle time, so the heaviest tenant gets far less than the saturated node would give it. Three rules confine that price to nodes where it buys something:
+
+- A tenant that is alone has no limit.
+- A tenant below a tenth of a core has none, so a node that many tenants load evenly keeps its capacity. Ten tenants that flood together are an ordinary overload.
+- The limit does not fall while all tenants together use less than a quarter of a core, because the delay then has another cause.
+
+## What has no share
+
+Memory, disk and bandwidth have none. Neither has what precedes a token: TLS handshakes, and native connections that send nothing. A follower cannot limit the replication that it receives.
