@@ -18,7 +18,7 @@ linters:
             - "**/internal/{host,operations,operations/maintenance,node/fabric}/*.go"
             - "**/internal/format/{disk,location}/*.go"
             - "**/internal/network/{clusterstate,coordinate,link,membership,overlay,reachability}/*.go"
-            - "**/internal/serving/{cache,routing,service,session}/*.go"
+            - "**/internal/serving/{cache,routing,service,session,standby}/*.go"
             - "!**/internal/document/test/**"
             - "!$test"
           deny:

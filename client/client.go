@@ -46,6 +46,9 @@ type Config struct {
 	KeepaliveInterval time.Duration
 	// ReturnInterval is the longest time between two attempts to return to a nearer site. The default is 30 s.
 	ReturnInterval time.Duration
+	// DisableStandby saves the second connection that a Client with a visible session keeps to another failure
+	// domain. A listener then needs about 2 s instead of 0.3 s to leave a silent node.
+	DisableStandby bool
 
 	// OnConnect reports each new connection.
 	OnConnect func(site, node string)
@@ -74,6 +77,10 @@ type Client struct {
 	// mainSession is the editor whose document is the default of Config.DocumentID, or nil.
 	mainSession           *Session
 	connectionWaiterCount atomic.Int32
+	// standby is nil unless the Client keeps, or is about to dial, a standby connection.
+	standby *standbyKeeper
+	// nodeWatcherCount counts the results of WatchNode that have not ended.
+	nodeWatcherCount int
 	failover
 	locator
 	callbackQueue
@@ -119,6 +126,7 @@ func (c *Client) SetSites(sites []Site) {
 	defer c.unlock()
 	c.stopRace()
 	c.dropConnection(errSitesReplaced)
+	c.stopStandby()
 	c.sites, c.seedURLs, c.failover = sites, nil, failover{}
 	c.startFirstRace()
 }
@@ -168,6 +176,7 @@ func (c *Client) Close() {
 	defer c.unlock()
 	c.cancel()
 	c.dropConnection(ErrClosed)
+	c.stopStandby()
 	for session := range c.sessions {
 		session.endSession(ErrClosed)
 	}

@@ -100,6 +100,8 @@ func (c *connection) runReader() {
 		for _, message := range messages {
 			if client.connection == c {
 				c.handleMessage(message)
+			} else if k := client.standby; k != nil && k.spare == c {
+				client.handleStandbyMessage(k, message)
 			} else {
 				c.handleProbeMessage(message)
 			}

@@ -46,14 +46,14 @@ type failover struct {
 	avoidedUntil map[string]time.Duration
 }
 
-// startFirstRace gives the nearest site a head start. Seeds have no order, so two start together.
+// startFirstRace gives the nearest site a head start. Seeds have no order, so they start together.
 func (c *Client) startFirstRace() {
 	first := racePlan{candidates: c.listCandidates(c.sites, nil)}
 	switch {
 	case c.home != nil && c.seedURLs != nil:
 		first.headStart, first.preference = (handshakeRoundTrips+1)*c.home.rtt, &preference{urls: c.sites[0].URLs}
 	case len(c.seedURLs) > 0:
-		first.firstCount, first.preference = 2, &preference{urls: c.seedURLs}
+		first.firstCount, first.preference = len(c.seedURLs), &preference{urls: c.seedURLs}
 	case len(c.sites) == 1 && len(c.sites[0].URLs) > 0:
 		first.preference = &preference{urls: c.sites[0].URLs}
 	}
@@ -152,6 +152,11 @@ func (c *Client) failConnection(conn *connection, cause error) {
 	code := GetErrorCode(cause)
 	if code == "" || code == protocol.CodeSiteIsolated || code == protocol.CodeUnavailable {
 		c.suspectSite(conn)
+	} else {
+		c.stopStandby() // The node has sent the Client away, and the others of its site probably work.
+	}
+	if c.reviewStandby(c.standby) {
+		return
 	}
 	next := c.planFailover(conn, cause)
 	if idle {
@@ -226,6 +231,8 @@ func (c *Client) adoptConnection(conn *connection, cause error) {
 	c.dropConnection(cause)
 	c.connection, c.lastDialError = conn, nil
 	close(c.connected)
+	c.stopStandby()
+	c.startStandby()
 	c.learnSites(conn)
 	if c.config.OnConnect != nil {
 		c.queueCallback(func() { c.config.OnConnect(conn.hello.Site, conn.hello.Node) })

@@ -32,7 +32,7 @@ const (
 	handshakeRoundTrips = 4
 )
 
-// retryBudget bounds the repeated attempts of the whole process, as hedgeBudget does the hedges.
+// retryBudget bounds the repeated attempts of the whole process.
 var retryBudget = semaphore.NewWeighted(64)
 
 // preference describes the site that a race leaves only if it has failed. A client cannot tell that from

@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -18,15 +16,13 @@ const (
 	dialTimeout    = 5 * time.Second
 	maxDialTimeout = 20 * time.Second
 	probeTimeout   = 1500 * time.Millisecond
+	// maxDialingCount bounds a race's concurrent attempts. When thousands of Clients reconnect together, dials are
+	// slow because of the other dials, and unlimited hedges would keep the nodes overloaded.
+	maxDialingCount = 6
 
 	minBackoff = 100 * time.Millisecond
 	maxBackoff = 3 * time.Second
 )
-
-// hedgeBudget bounds, for the whole process, the attempts that run beside another of the same Client.
-// When thousands of Clients reconnect together, dials are slow because of the other dials, and
-// hedging each would keep the process and the nodes overloaded permanently.
-var hedgeBudget = semaphore.NewWeighted(16)
 
 // candidate is a set of equivalent nodes. Attempts go through urls in rotation, from nextIndex.
 type candidate struct {
@@ -197,8 +193,7 @@ func (c *Client) startAttempt(ctx context.Context, r *race, next *candidate) boo
 	if next.dialing || len(next.urls) == 0 || readClock() < next.retryAt {
 		return true
 	}
-	isHedge := r.dialingCount > 0
-	if isHedge && (r.probeInterval > 0 || !hedgeBudget.TryAcquire(1)) {
+	if r.dialingCount == maxDialingCount || r.dialingCount > 0 && r.probeInterval > 0 {
 		return false
 	}
 	baseURL, timeout := next.takeURL(), r.timeout
@@ -209,9 +204,6 @@ func (c *Client) startAttempt(ctx context.Context, r *race, next *candidate) boo
 	r.dialingCount++
 	go func() {
 		conn, err := c.dialForRace(ctx, r, baseURL, timeout)
-		if isHedge {
-			hedgeBudget.Release(1)
-		}
 		if err == nil {
 			c.waitForPreferredSite(ctx, r, conn)
 		}

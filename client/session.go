@@ -131,6 +131,7 @@ func (c *Client) openSession(documentID string, options SessionOptions, queue ed
 	c.sessions[s] = struct{}{}
 	c.updateMainSession(s)
 	c.expediteReconnect()
+	c.startStandby()
 	s.sendOpen()
 	return s, nil
 }
@@ -164,6 +165,7 @@ func (s *Session) SetHidden(isHidden bool) {
 		s.connection.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_SetHidden{SetHidden: isHidden}})
 	}
 	s.options.Hidden = isHidden
+	s.client.startStandby()
 }
 
 // SetPresence replaces the session's ephemeral state. Empty data removes the state.

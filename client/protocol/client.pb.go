@@ -28,6 +28,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// StandbyWarning is what a node has found about the node of a Standby. The two may only have lost each
+// other, so the client leaves its node only if it gets no answer from it either.
+type StandbyWarning int32
+
+const (
+	StandbyWarning_STANDBY_WARNING_UNSPECIFIED StandbyWarning = 0
+	// The node has not answered for longer than a lost packet explains. The client pings it.
+	StandbyWarning_STANDBY_WARNING_SILENT StandbyWarning = 1
+	// The node counts as failed.
+	StandbyWarning_STANDBY_WARNING_FAILED StandbyWarning = 2
+)
+
+// Enum value maps for StandbyWarning.
+var (
+	StandbyWarning_name = map[int32]string{
+		0: "STANDBY_WARNING_UNSPECIFIED",
+		1: "STANDBY_WARNING_SILENT",
+		2: "STANDBY_WARNING_FAILED",
+	}
+	StandbyWarning_value = map[string]int32{
+		"STANDBY_WARNING_UNSPECIFIED": 0,
+		"STANDBY_WARNING_SILENT":      1,
+		"STANDBY_WARNING_FAILED":      2,
+	}
+)
+
+func (x StandbyWarning) Enum() *StandbyWarning {
+	p := new(StandbyWarning)
+	*p = x
+	return p
+}
+
+func (x StandbyWarning) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StandbyWarning) Descriptor() protoreflect.EnumDescriptor {
+	return file_bivane_client_v1_client_proto_enumTypes[0].Descriptor()
+}
+
+func (StandbyWarning) Type() protoreflect.EnumType {
+	return &file_bivane_client_v1_client_proto_enumTypes[0]
+}
+
+func (x StandbyWarning) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StandbyWarning.Descriptor instead.
+func (StandbyWarning) EnumDescriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{0}
+}
+
 // ClientFrame is one WebSocket message from the client.
 type ClientFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -123,7 +176,7 @@ func (x *ServerFrame) GetMessages() []*ServerMessage {
 type ClientMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The session or request. Each Open and Request takes an ID above every earlier one on the
-	// connection, starting at 1. Messages for a session that has ended are ignored. 0 for Ping.
+	// connection, starting at 1. Messages for a session that has ended are ignored. 0 for Ping and Standby.
 	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -136,6 +189,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Ping
 	//	*ClientMessage_YjsUpdate
 	//	*ClientMessage_SetHidden
+	//	*ClientMessage_Standby
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -266,6 +320,15 @@ func (x *ClientMessage) GetSetHidden() bool {
 	return false
 }
 
+func (x *ClientMessage) GetStandby() *Standby {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_Standby); ok {
+			return x.Standby
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -308,6 +371,10 @@ type ClientMessage_SetHidden struct {
 	SetHidden bool `protobuf:"varint,15,opt,name=set_hidden,json=setHidden,proto3,oneof"`
 }
 
+type ClientMessage_Standby struct {
+	Standby *Standby `protobuf:"bytes,320,opt,name=standby,proto3,oneof"`
+}
+
 func (*ClientMessage_Open) isClientMessage_Body() {}
 
 func (*ClientMessage_Append) isClientMessage_Body() {}
@@ -325,6 +392,8 @@ func (*ClientMessage_Ping) isClientMessage_Body() {}
 func (*ClientMessage_YjsUpdate) isClientMessage_Body() {}
 
 func (*ClientMessage_SetHidden) isClientMessage_Body() {}
+
+func (*ClientMessage_Standby) isClientMessage_Body() {}
 
 // ServerMessage is one event.
 type ServerMessage struct {
@@ -348,6 +417,7 @@ type ServerMessage struct {
 	//	*ServerMessage_PresenceRefused
 	//	*ServerMessage_Busy
 	//	*ServerMessage_AvoidSiteMs
+	//	*ServerMessage_StandbyWarning
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -532,6 +602,15 @@ func (x *ServerMessage) GetAvoidSiteMs() uint32 {
 	return 0
 }
 
+func (x *ServerMessage) GetStandbyWarning() StandbyWarning {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_StandbyWarning); ok {
+			return x.StandbyWarning
+		}
+	}
+	return StandbyWarning_STANDBY_WARNING_UNSPECIFIED
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -609,6 +688,10 @@ type ServerMessage_AvoidSiteMs struct {
 	AvoidSiteMs uint32 `protobuf:"varint,16,opt,name=avoid_site_ms,json=avoidSiteMs,proto3,oneof"`
 }
 
+type ServerMessage_StandbyWarning struct {
+	StandbyWarning StandbyWarning `protobuf:"varint,320,opt,name=standby_warning,json=standbyWarning,proto3,enum=bivane.client.v1.StandbyWarning,oneof"`
+}
+
 func (*ServerMessage_Hello) isServerMessage_Body() {}
 
 func (*ServerMessage_Opened) isServerMessage_Body() {}
@@ -639,6 +722,8 @@ func (*ServerMessage_Busy) isServerMessage_Body() {}
 
 func (*ServerMessage_AvoidSiteMs) isServerMessage_Body() {}
 
+func (*ServerMessage_StandbyWarning) isServerMessage_Body() {}
+
 // Hello is the first message from a node that can serve. Any other node sends go_away instead, so a
 // client that races several nodes takes the first Hello.
 type Hello struct {
@@ -657,9 +742,11 @@ type Hello struct {
 	// The node takes Open.yjs_state_vector.
 	HasYjsSync *bool `protobuf:"varint,13,opt,name=has_yjs_sync,json=hasYjsSync,proto3,oneof" json:"has_yjs_sync,omitempty"`
 	// The node's network is slower than that of its site's other nodes. A client that has a connection keeps that one.
-	IsSlow        *bool `protobuf:"varint,260,opt,name=is_slow,json=isSlow,proto3,oneof" json:"is_slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSlow *bool `protobuf:"varint,260,opt,name=is_slow,json=isSlow,proto3,oneof" json:"is_slow,omitempty"`
+	// Present if the node knows Standby, and true if it has the capacity for one.
+	AcceptsStandby *bool `protobuf:"varint,320,opt,name=accepts_standby,json=acceptsStandby,proto3,oneof" json:"accepts_standby,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -755,6 +842,68 @@ func (x *Hello) GetIsSlow() bool {
 	return false
 }
 
+func (x *Hello) GetAcceptsStandby() bool {
+	if x != nil && x.AcceptsStandby != nil {
+		return *x.AcceptsStandby
+	}
+	return false
+}
+
+// Standby makes the connection wait for the failure of another node, which the client is using. The node
+// that receives it checks that one, and sends a StandbyWarning if it fails. It closes a standby connection
+// with "overloaded" when it needs the capacity. A connection can become a standby once, and an empty Standby ends that.
+type Standby struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Standby) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Standby) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 // Site lists the client URLs of one site.
 type Site struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -776,7 +925,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[5]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +937,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[5]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +950,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{5}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Site) GetName() string {
@@ -856,7 +1005,7 @@ type SiteMap struct {
 
 func (x *SiteMap) Reset() {
 	*x = SiteMap{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1017,7 @@ func (x *SiteMap) String() string {
 func (*SiteMap) ProtoMessage() {}
 
 func (x *SiteMap) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1030,7 @@ func (x *SiteMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteMap.ProtoReflect.Descriptor instead.
 func (*SiteMap) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{6}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteMap) GetSites() []*Site {
@@ -903,7 +1052,7 @@ type Coordinate struct {
 
 func (x *Coordinate) Reset() {
 	*x = Coordinate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1064,7 @@ func (x *Coordinate) String() string {
 func (*Coordinate) ProtoMessage() {}
 
 func (x *Coordinate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1077,7 @@ func (x *Coordinate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinate.ProtoReflect.Descriptor instead.
 func (*Coordinate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Coordinate) GetVector() []int32 {
@@ -962,7 +1111,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1123,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1136,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Limits) GetMaxEditBytes() uint32 {
@@ -1072,7 +1221,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1233,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1246,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Open) GetDocumentId() string {
@@ -1223,7 +1372,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1384,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1397,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Opened) GetSeq() uint64 {
@@ -1305,7 +1454,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1466,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1479,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Route) GetForwardCount() uint32 {
@@ -1386,7 +1535,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1547,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1560,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Append) GetFirstClientSeq() uint64 {
@@ -1476,7 +1625,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1637,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1650,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AppendResult) GetFirstClientSeq() uint64 {
@@ -1546,7 +1695,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1707,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1720,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -1609,7 +1758,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1770,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1783,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Placement) GetEpoch() uint64 {
@@ -1687,7 +1836,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1848,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1861,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -1776,7 +1925,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1937,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1950,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -1835,7 +1984,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1996,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2009,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{18}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -1917,7 +2066,7 @@ type SetPresence struct {
 
 func (x *SetPresence) Reset() {
 	*x = SetPresence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2078,7 @@ func (x *SetPresence) String() string {
 func (*SetPresence) ProtoMessage() {}
 
 func (x *SetPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2091,7 @@ func (x *SetPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPresence.ProtoReflect.Descriptor instead.
 func (*SetPresence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{19}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetPresence) GetData() []byte {
@@ -1963,7 +2112,7 @@ type PresenceChanges struct {
 
 func (x *PresenceChanges) Reset() {
 	*x = PresenceChanges{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2124,7 @@ func (x *PresenceChanges) String() string {
 func (*PresenceChanges) ProtoMessage() {}
 
 func (x *PresenceChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2137,7 @@ func (x *PresenceChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceChanges.ProtoReflect.Descriptor instead.
 func (*PresenceChanges) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{20}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PresenceChanges) GetChanges() []*Presence {
@@ -2012,7 +2161,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2173,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2186,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{21}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Presence) GetClientId() string {
@@ -2078,7 +2227,7 @@ type TokenExpiring struct {
 
 func (x *TokenExpiring) Reset() {
 	*x = TokenExpiring{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2239,7 @@ func (x *TokenExpiring) String() string {
 func (*TokenExpiring) ProtoMessage() {}
 
 func (x *TokenExpiring) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2252,7 @@ func (x *TokenExpiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenExpiring.ProtoReflect.Descriptor instead.
 func (*TokenExpiring) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{22}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{23}
 }
 
 // RefreshToken replaces the session's token. It has no answer; a refused token closes the session,
@@ -2117,7 +2266,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2278,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2291,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{23}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -2161,7 +2310,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2322,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2335,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{24}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{25}
 }
 
 // Request is one operation outside a session. It gets one Response, and is safe to repeat.
@@ -2214,7 +2363,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2375,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2388,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{25}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Request) GetDocumentId() string {
@@ -2455,7 +2604,7 @@ type ListDocuments struct {
 
 func (x *ListDocuments) Reset() {
 	*x = ListDocuments{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2616,7 @@ func (x *ListDocuments) String() string {
 func (*ListDocuments) ProtoMessage() {}
 
 func (x *ListDocuments) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2629,7 @@ func (x *ListDocuments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDocuments.ProtoReflect.Descriptor instead.
 func (*ListDocuments) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListDocuments) GetAfter() string {
@@ -2508,7 +2657,7 @@ type DocumentList struct {
 
 func (x *DocumentList) Reset() {
 	*x = DocumentList{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2669,7 @@ func (x *DocumentList) String() string {
 func (*DocumentList) ProtoMessage() {}
 
 func (x *DocumentList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2682,7 @@ func (x *DocumentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentList.ProtoReflect.Descriptor instead.
 func (*DocumentList) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DocumentList) GetDocuments() []*ListedDocument {
@@ -2564,7 +2713,7 @@ type ListedDocument struct {
 
 func (x *ListedDocument) Reset() {
 	*x = ListedDocument{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2725,7 @@ func (x *ListedDocument) String() string {
 func (*ListedDocument) ProtoMessage() {}
 
 func (x *ListedDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2738,7 @@ func (x *ListedDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedDocument.ProtoReflect.Descriptor instead.
 func (*ListedDocument) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListedDocument) GetId() string {
@@ -2631,7 +2780,7 @@ type ReadChanges struct {
 
 func (x *ReadChanges) Reset() {
 	*x = ReadChanges{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2792,7 @@ func (x *ReadChanges) String() string {
 func (*ReadChanges) ProtoMessage() {}
 
 func (x *ReadChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2805,7 @@ func (x *ReadChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChanges.ProtoReflect.Descriptor instead.
 func (*ReadChanges) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadChanges) GetCursor() string {
@@ -2679,7 +2828,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2840,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2853,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -2741,7 +2890,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2902,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2915,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Change) GetId() string {
@@ -2816,7 +2965,7 @@ type StoreYjsUpdate struct {
 
 func (x *StoreYjsUpdate) Reset() {
 	*x = StoreYjsUpdate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2977,7 @@ func (x *StoreYjsUpdate) String() string {
 func (*StoreYjsUpdate) ProtoMessage() {}
 
 func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2990,7 @@ func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreYjsUpdate.ProtoReflect.Descriptor instead.
 func (*StoreYjsUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoreYjsUpdate) GetHistoryId() uint64 {
@@ -2881,7 +3030,7 @@ type CompactYjsDocument struct {
 
 func (x *CompactYjsDocument) Reset() {
 	*x = CompactYjsDocument{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3042,7 @@ func (x *CompactYjsDocument) String() string {
 func (*CompactYjsDocument) ProtoMessage() {}
 
 func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3055,7 @@ func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactYjsDocument.ProtoReflect.Descriptor instead.
 func (*CompactYjsDocument) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
 }
 
 // Read is a linearizable read of one page.
@@ -2930,7 +3079,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3091,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3104,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -3013,7 +3162,7 @@ type ListVersions struct {
 
 func (x *ListVersions) Reset() {
 	*x = ListVersions{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3174,7 @@ func (x *ListVersions) String() string {
 func (*ListVersions) ProtoMessage() {}
 
 func (x *ListVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3187,7 @@ func (x *ListVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
 func (*ListVersions) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListVersions) GetBefore() uint64 {
@@ -3066,7 +3215,7 @@ type VersionPage struct {
 
 func (x *VersionPage) Reset() {
 	*x = VersionPage{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3227,7 @@ func (x *VersionPage) String() string {
 func (*VersionPage) ProtoMessage() {}
 
 func (x *VersionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3240,7 @@ func (x *VersionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
 func (*VersionPage) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VersionPage) GetVersions() []*Version {
@@ -3122,7 +3271,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3283,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3296,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Version) GetSeq() uint64 {
@@ -3184,7 +3333,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3345,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3358,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Copy) GetSourceId() string {
@@ -3247,7 +3396,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3408,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3421,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Create) GetGeneratesId() bool {
@@ -3298,7 +3447,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3459,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3472,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
 }
 
 // Move moves the document to a site.
@@ -3337,7 +3486,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3498,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3511,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Move) GetSite() string {
@@ -3392,7 +3541,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3553,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3566,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Fence) GetCount() uint64 {
@@ -3443,7 +3592,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3604,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3617,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
 }
 
 // Response answers a Request.
@@ -3497,7 +3646,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3658,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3671,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Response) GetError() *Error {
@@ -3623,7 +3772,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3784,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3797,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Location) GetOwner() string {
@@ -3721,7 +3870,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3882,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3895,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Replica) GetSite() string {
@@ -3790,7 +3939,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3951,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3964,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{47}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Ping) GetNonce() uint32 {
@@ -3839,7 +3988,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +4000,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +4013,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{48}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Pong) GetNonce() uint32 {
@@ -3900,7 +4049,7 @@ type Busy struct {
 
 func (x *Busy) Reset() {
 	*x = Busy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4061,7 @@ func (x *Busy) String() string {
 func (*Busy) ProtoMessage() {}
 
 func (x *Busy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4074,7 @@ func (x *Busy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busy.ProtoReflect.Descriptor instead.
 func (*Busy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{49}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Busy) GetDurationMs() uint32 {
@@ -3961,7 +4110,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4122,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4135,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{50}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Error) GetCode() string {
@@ -4039,7 +4188,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\vClientFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ClientMessageR\bmessages\"J\n" +
 	"\vServerFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ServerMessageR\bmessages\"\xec\x03\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ServerMessageR\bmessages\"\xa4\x04\n" +
 	"\rClientMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x04open\x18\x02 \x01(\v2\x16.bivane.client.v1.OpenH\x00R\x04open\x122\n" +
@@ -4052,8 +4201,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"yjs_update\x18\t \x01(\fH\x00R\tyjsUpdate\x12\x1f\n" +
 	"\n" +
-	"set_hidden\x18\x0f \x01(\bH\x00R\tsetHiddenB\x06\n" +
-	"\x04body\"\xcd\x06\n" +
+	"set_hidden\x18\x0f \x01(\bH\x00R\tsetHidden\x126\n" +
+	"\astandby\x18\xc0\x02 \x01(\v2\x19.bivane.client.v1.StandbyH\x00R\astandbyB\x06\n" +
+	"\x04body\"\x9b\a\n" +
 	"\rServerMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12/\n" +
 	"\x05hello\x18\x02 \x01(\v2\x17.bivane.client.v1.HelloH\x00R\x05hello\x122\n" +
@@ -4072,8 +4222,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\ago_away\x18\r \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x06goAway\x12D\n" +
 	"\x10presence_refused\x18\x0e \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x0fpresenceRefused\x12,\n" +
 	"\x04busy\x18\x0f \x01(\v2\x16.bivane.client.v1.BusyH\x00R\x04busy\x12$\n" +
-	"\ravoid_site_ms\x18\x10 \x01(\rH\x00R\vavoidSiteMsB\x06\n" +
-	"\x04body\"\xa5\x03\n" +
+	"\ravoid_site_ms\x18\x10 \x01(\rH\x00R\vavoidSiteMs\x12L\n" +
+	"\x0fstandby_warning\x18\xc0\x02 \x01(\x0e2 .bivane.client.v1.StandbyWarningH\x00R\x0estandbyWarningB\x06\n" +
+	"\x04body\"\xe8\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12,\n" +
@@ -4086,13 +4237,18 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x15has_provisional_sites\x18\f \x01(\bH\x02R\x13hasProvisionalSites\x88\x01\x01\x12%\n" +
 	"\fhas_yjs_sync\x18\r \x01(\bH\x03R\n" +
 	"hasYjsSync\x88\x01\x01\x12\x1d\n" +
-	"\ais_slow\x18\x84\x02 \x01(\bH\x04R\x06isSlow\x88\x01\x01B\v\n" +
+	"\ais_slow\x18\x84\x02 \x01(\bH\x04R\x06isSlow\x88\x01\x01\x12-\n" +
+	"\x0faccepts_standby\x18\xc0\x02 \x01(\bH\x05R\x0eacceptsStandby\x88\x01\x01B\v\n" +
 	"\t_site_mapB\r\n" +
 	"\v_network_idB\x18\n" +
 	"\x16_has_provisional_sitesB\x0f\n" +
 	"\r_has_yjs_syncB\n" +
 	"\n" +
-	"\b_is_slow\"\xf1\x01\n" +
+	"\b_is_slowB\x12\n" +
+	"\x10_accepts_standby\"1\n" +
+	"\aStandby\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\xf1\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x12\x12\n" +
@@ -4358,7 +4514,11 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x10\n" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12&\n" +
-	"\x0fnext_client_seq\x18\x06 \x01(\x04R\rnextClientSeqB*Z(github.com/bivane/fabric/client/protocolb\x06proto3"
+	"\x0fnext_client_seq\x18\x06 \x01(\x04R\rnextClientSeq*i\n" +
+	"\x0eStandbyWarning\x12\x1f\n" +
+	"\x1bSTANDBY_WARNING_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16STANDBY_WARNING_SILENT\x10\x01\x12\x1a\n" +
+	"\x16STANDBY_WARNING_FAILED\x10\x02B*Z(github.com/bivane/fabric/client/protocolb\x06proto3"
 
 var (
 	file_bivane_client_v1_client_proto_rawDescOnce sync.Once
@@ -4372,123 +4532,128 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 	return file_bivane_client_v1_client_proto_rawDescData
 }
 
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_bivane_client_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_bivane_client_v1_client_proto_goTypes = []any{
-	(*ClientFrame)(nil),        // 0: bivane.client.v1.ClientFrame
-	(*ServerFrame)(nil),        // 1: bivane.client.v1.ServerFrame
-	(*ClientMessage)(nil),      // 2: bivane.client.v1.ClientMessage
-	(*ServerMessage)(nil),      // 3: bivane.client.v1.ServerMessage
-	(*Hello)(nil),              // 4: bivane.client.v1.Hello
-	(*Site)(nil),               // 5: bivane.client.v1.Site
-	(*SiteMap)(nil),            // 6: bivane.client.v1.SiteMap
-	(*Coordinate)(nil),         // 7: bivane.client.v1.Coordinate
-	(*Limits)(nil),             // 8: bivane.client.v1.Limits
-	(*Open)(nil),               // 9: bivane.client.v1.Open
-	(*Opened)(nil),             // 10: bivane.client.v1.Opened
-	(*Route)(nil),              // 11: bivane.client.v1.Route
-	(*Append)(nil),             // 12: bivane.client.v1.Append
-	(*AppendResult)(nil),       // 13: bivane.client.v1.AppendResult
-	(*Ack)(nil),                // 14: bivane.client.v1.Ack
-	(*Placement)(nil),          // 15: bivane.client.v1.Placement
-	(*Page)(nil),               // 16: bivane.client.v1.Page
-	(*Snapshot)(nil),           // 17: bivane.client.v1.Snapshot
-	(*Edit)(nil),               // 18: bivane.client.v1.Edit
-	(*SetPresence)(nil),        // 19: bivane.client.v1.SetPresence
-	(*PresenceChanges)(nil),    // 20: bivane.client.v1.PresenceChanges
-	(*Presence)(nil),           // 21: bivane.client.v1.Presence
-	(*TokenExpiring)(nil),      // 22: bivane.client.v1.TokenExpiring
-	(*RefreshToken)(nil),       // 23: bivane.client.v1.RefreshToken
-	(*Close)(nil),              // 24: bivane.client.v1.Close
-	(*Request)(nil),            // 25: bivane.client.v1.Request
-	(*ListDocuments)(nil),      // 26: bivane.client.v1.ListDocuments
-	(*DocumentList)(nil),       // 27: bivane.client.v1.DocumentList
-	(*ListedDocument)(nil),     // 28: bivane.client.v1.ListedDocument
-	(*ReadChanges)(nil),        // 29: bivane.client.v1.ReadChanges
-	(*ChangePage)(nil),         // 30: bivane.client.v1.ChangePage
-	(*Change)(nil),             // 31: bivane.client.v1.Change
-	(*StoreYjsUpdate)(nil),     // 32: bivane.client.v1.StoreYjsUpdate
-	(*CompactYjsDocument)(nil), // 33: bivane.client.v1.CompactYjsDocument
-	(*Read)(nil),               // 34: bivane.client.v1.Read
-	(*ListVersions)(nil),       // 35: bivane.client.v1.ListVersions
-	(*VersionPage)(nil),        // 36: bivane.client.v1.VersionPage
-	(*Version)(nil),            // 37: bivane.client.v1.Version
-	(*Copy)(nil),               // 38: bivane.client.v1.Copy
-	(*Create)(nil),             // 39: bivane.client.v1.Create
-	(*Locate)(nil),             // 40: bivane.client.v1.Locate
-	(*Move)(nil),               // 41: bivane.client.v1.Move
-	(*Fence)(nil),              // 42: bivane.client.v1.Fence
-	(*Delete)(nil),             // 43: bivane.client.v1.Delete
-	(*Response)(nil),           // 44: bivane.client.v1.Response
-	(*Location)(nil),           // 45: bivane.client.v1.Location
-	(*Replica)(nil),            // 46: bivane.client.v1.Replica
-	(*Ping)(nil),               // 47: bivane.client.v1.Ping
-	(*Pong)(nil),               // 48: bivane.client.v1.Pong
-	(*Busy)(nil),               // 49: bivane.client.v1.Busy
-	(*Error)(nil),              // 50: bivane.client.v1.Error
+	(StandbyWarning)(0),        // 0: bivane.client.v1.StandbyWarning
+	(*ClientFrame)(nil),        // 1: bivane.client.v1.ClientFrame
+	(*ServerFrame)(nil),        // 2: bivane.client.v1.ServerFrame
+	(*ClientMessage)(nil),      // 3: bivane.client.v1.ClientMessage
+	(*ServerMessage)(nil),      // 4: bivane.client.v1.ServerMessage
+	(*Hello)(nil),              // 5: bivane.client.v1.Hello
+	(*Standby)(nil),            // 6: bivane.client.v1.Standby
+	(*Site)(nil),               // 7: bivane.client.v1.Site
+	(*SiteMap)(nil),            // 8: bivane.client.v1.SiteMap
+	(*Coordinate)(nil),         // 9: bivane.client.v1.Coordinate
+	(*Limits)(nil),             // 10: bivane.client.v1.Limits
+	(*Open)(nil),               // 11: bivane.client.v1.Open
+	(*Opened)(nil),             // 12: bivane.client.v1.Opened
+	(*Route)(nil),              // 13: bivane.client.v1.Route
+	(*Append)(nil),             // 14: bivane.client.v1.Append
+	(*AppendResult)(nil),       // 15: bivane.client.v1.AppendResult
+	(*Ack)(nil),                // 16: bivane.client.v1.Ack
+	(*Placement)(nil),          // 17: bivane.client.v1.Placement
+	(*Page)(nil),               // 18: bivane.client.v1.Page
+	(*Snapshot)(nil),           // 19: bivane.client.v1.Snapshot
+	(*Edit)(nil),               // 20: bivane.client.v1.Edit
+	(*SetPresence)(nil),        // 21: bivane.client.v1.SetPresence
+	(*PresenceChanges)(nil),    // 22: bivane.client.v1.PresenceChanges
+	(*Presence)(nil),           // 23: bivane.client.v1.Presence
+	(*TokenExpiring)(nil),      // 24: bivane.client.v1.TokenExpiring
+	(*RefreshToken)(nil),       // 25: bivane.client.v1.RefreshToken
+	(*Close)(nil),              // 26: bivane.client.v1.Close
+	(*Request)(nil),            // 27: bivane.client.v1.Request
+	(*ListDocuments)(nil),      // 28: bivane.client.v1.ListDocuments
+	(*DocumentList)(nil),       // 29: bivane.client.v1.DocumentList
+	(*ListedDocument)(nil),     // 30: bivane.client.v1.ListedDocument
+	(*ReadChanges)(nil),        // 31: bivane.client.v1.ReadChanges
+	(*ChangePage)(nil),         // 32: bivane.client.v1.ChangePage
+	(*Change)(nil),             // 33: bivane.client.v1.Change
+	(*StoreYjsUpdate)(nil),     // 34: bivane.client.v1.StoreYjsUpdate
+	(*CompactYjsDocument)(nil), // 35: bivane.client.v1.CompactYjsDocument
+	(*Read)(nil),               // 36: bivane.client.v1.Read
+	(*ListVersions)(nil),       // 37: bivane.client.v1.ListVersions
+	(*VersionPage)(nil),        // 38: bivane.client.v1.VersionPage
+	(*Version)(nil),            // 39: bivane.client.v1.Version
+	(*Copy)(nil),               // 40: bivane.client.v1.Copy
+	(*Create)(nil),             // 41: bivane.client.v1.Create
+	(*Locate)(nil),             // 42: bivane.client.v1.Locate
+	(*Move)(nil),               // 43: bivane.client.v1.Move
+	(*Fence)(nil),              // 44: bivane.client.v1.Fence
+	(*Delete)(nil),             // 45: bivane.client.v1.Delete
+	(*Response)(nil),           // 46: bivane.client.v1.Response
+	(*Location)(nil),           // 47: bivane.client.v1.Location
+	(*Replica)(nil),            // 48: bivane.client.v1.Replica
+	(*Ping)(nil),               // 49: bivane.client.v1.Ping
+	(*Pong)(nil),               // 50: bivane.client.v1.Pong
+	(*Busy)(nil),               // 51: bivane.client.v1.Busy
+	(*Error)(nil),              // 52: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
-	2,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
-	3,  // 1: bivane.client.v1.ServerFrame.messages:type_name -> bivane.client.v1.ServerMessage
-	9,  // 2: bivane.client.v1.ClientMessage.open:type_name -> bivane.client.v1.Open
-	12, // 3: bivane.client.v1.ClientMessage.append:type_name -> bivane.client.v1.Append
-	19, // 4: bivane.client.v1.ClientMessage.set_presence:type_name -> bivane.client.v1.SetPresence
-	23, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
-	24, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
-	25, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
-	47, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
-	4,  // 9: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
-	10, // 10: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
-	13, // 11: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
-	16, // 12: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
-	20, // 13: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	50, // 14: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	50, // 15: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
-	22, // 16: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
-	44, // 17: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
-	48, // 18: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	50, // 19: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	50, // 20: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
-	49, // 21: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
-	5,  // 22: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
-	8,  // 23: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
-	7,  // 24: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
-	5,  // 25: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
-	11, // 26: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
-	14, // 27: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	50, // 28: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
-	11, // 29: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
-	15, // 30: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
-	17, // 31: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
-	18, // 32: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
-	21, // 33: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
-	34, // 34: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
-	39, // 35: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
-	40, // 36: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
-	41, // 37: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	43, // 38: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
-	32, // 39: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
-	33, // 40: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
-	26, // 41: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
-	29, // 42: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
-	35, // 43: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
-	38, // 44: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
-	28, // 45: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
-	31, // 46: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
-	37, // 47: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
-	42, // 48: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
-	50, // 49: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	11, // 50: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	16, // 51: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	45, // 52: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	27, // 53: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
-	30, // 54: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
-	36, // 55: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
-	46, // 56: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	3,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
+	4,  // 1: bivane.client.v1.ServerFrame.messages:type_name -> bivane.client.v1.ServerMessage
+	11, // 2: bivane.client.v1.ClientMessage.open:type_name -> bivane.client.v1.Open
+	14, // 3: bivane.client.v1.ClientMessage.append:type_name -> bivane.client.v1.Append
+	21, // 4: bivane.client.v1.ClientMessage.set_presence:type_name -> bivane.client.v1.SetPresence
+	25, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
+	26, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
+	27, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
+	49, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
+	6,  // 9: bivane.client.v1.ClientMessage.standby:type_name -> bivane.client.v1.Standby
+	5,  // 10: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
+	12, // 11: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
+	15, // 12: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
+	18, // 13: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
+	22, // 14: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
+	52, // 15: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	52, // 16: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	24, // 17: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
+	46, // 18: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
+	50, // 19: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
+	52, // 20: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	52, // 21: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	51, // 22: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
+	0,  // 23: bivane.client.v1.ServerMessage.standby_warning:type_name -> bivane.client.v1.StandbyWarning
+	7,  // 24: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
+	10, // 25: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
+	9,  // 26: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
+	7,  // 27: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
+	13, // 28: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
+	16, // 29: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
+	52, // 30: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	13, // 31: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
+	17, // 32: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
+	19, // 33: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
+	20, // 34: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
+	23, // 35: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
+	36, // 36: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
+	41, // 37: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
+	42, // 38: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
+	43, // 39: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
+	45, // 40: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	34, // 41: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
+	35, // 42: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
+	28, // 43: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
+	31, // 44: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
+	37, // 45: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
+	40, // 46: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
+	30, // 47: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
+	33, // 48: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
+	39, // 49: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
+	44, // 50: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	52, // 51: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	13, // 52: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	18, // 53: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	47, // 54: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	29, // 55: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
+	32, // 56: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
+	38, // 57: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
+	48, // 58: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -4506,6 +4671,7 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ClientMessage_Ping)(nil),
 		(*ClientMessage_YjsUpdate)(nil),
 		(*ClientMessage_SetHidden)(nil),
+		(*ClientMessage_Standby)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Hello)(nil),
@@ -4523,13 +4689,14 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ServerMessage_PresenceRefused)(nil),
 		(*ServerMessage_Busy)(nil),
 		(*ServerMessage_AvoidSiteMs)(nil),
+		(*ServerMessage_StandbyWarning)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[4].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[5].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[9].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[12].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[16].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[25].OneofWrappers = []any{
+	file_bivane_client_v1_client_proto_msgTypes[6].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[10].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[13].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[17].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[26].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Create)(nil),
 		(*Request_Locate)(nil),
@@ -4542,25 +4709,26 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_ListVersions)(nil),
 		(*Request_Copy)(nil),
 	}
-	file_bivane_client_v1_client_proto_msgTypes[32].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[34].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[38].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[33].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[35].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[39].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[41].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[44].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[40].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[42].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[45].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   51,
+			NumEnums:      1,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_bivane_client_v1_client_proto_goTypes,
 		DependencyIndexes: file_bivane_client_v1_client_proto_depIdxs,
+		EnumInfos:         file_bivane_client_v1_client_proto_enumTypes,
 		MessageInfos:      file_bivane_client_v1_client_proto_msgTypes,
 	}.Build()
 	File_bivane_client_v1_client_proto = out.File

@@ -59,6 +59,9 @@ type Config struct {
 	HealthChanges <-chan struct{}
 	// IsSpilled reports whether the client that has drawn the random ticket should use another site.
 	IsSpilled func(ticket uint64) bool
+	// SetNodeWatched starts or ends the checks of another node, whose results go to WarnStandbys. It does not
+	// block. If it is nil, the gateway accepts no standby connection.
+	SetNodeWatched func(site, node string, isWatched bool)
 	// Turn tracks the event loop on which Service runs its callbacks.
 	Turn *socket.Turn
 	// Verifier is nil on a node that requires no tokens.
@@ -120,8 +123,10 @@ func New(config Config) (*Gateway, error) {
 		Service: g.compaction.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
 		Gate: config.Gate, Sites: config.Sites, CheckHealth: g.checkHealth, CountError: countError,
 		Yjs: g.compaction, YjsMerger: g.compaction, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled, IsSlow: config.IsSlowerThanSite,
+		SetNodeWatched: config.SetNodeWatched,
 		ClusterVersion: config.ClusterVersion,
 	})
+	registerStandbyMetric(config.Registerer, g.native.CountStandbys)
 	if config.HealthChanges != nil {
 		go g.watchHealth()
 	}
@@ -141,6 +146,11 @@ func (g *Gateway) WaitForHandovers(ctx context.Context) { g.yjs.WaitForHandovers
 
 // CountUnstoredConnections counts the y-websocket connections, open or closed, whose updates wait at this node. It does not block.
 func (g *Gateway) CountUnstoredConnections() int { return g.yjs.CountUnstoredConnections() }
+
+// WarnStandbys tells the clients of another node that it is silent, or has failed. It does not block.
+func (g *Gateway) WarnStandbys(site, node string, hasFailed bool) {
+	go g.native.WarnStandbys(site, node, hasFailed)
+}
 
 // routeRequest does not use http.ServeMux, which would clean the "." and ".." segments of a
 // document ID and redirect to another document.
@@ -189,6 +199,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, failure)
 		return
 	}
+	g.native.EvictStandby()
 	g.native.ServeHTTP(w, r)
 }
 
@@ -217,6 +228,7 @@ func (g *Gateway) delayOriginRefusal(r *http.Request) {
 
 func (g *Gateway) serveYjsDocument(w http.ResponseWriter, r *http.Request, escapedID string) {
 	if isYjsHandshake(r) {
+		g.native.EvictStandby()
 		g.yjs.ServeSocket(w, r, escapedID)
 	} else {
 		g.documents.ServeYjsDocument(w, r, escapedID)

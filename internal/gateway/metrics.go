@@ -29,3 +29,9 @@ func registerMetrics(registerer prometheus.Registerer, hub *socket.Hub) (countEr
 		}
 	}
 }
+
+func registerStandbyMetric(registerer prometheus.Registerer, countStandbys func() int) {
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bivane_gateway_standby_connections", Help: "Open WebSocket connections that wait for the failure of another node.",
+	}, func() float64 { return float64(countStandbys()) })
+}

@@ -273,6 +273,9 @@ func (n *node) startGateway(context.Context) error {
 		Site: n.self.Site, Node: n.self.Name, Sites: &n.state.sites, Turn: &n.turn, Gate: n.gate,
 		IsSpilled:   n.fabric.Offload().IsSpilled,
 		CheckAccess: n.access.clientRefusal.Load, CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
+		SetNodeWatched: func(site, node string, isWatched bool) {
+			n.loop.Post(func() { n.fabric.Standbys().SetWatched(site, node, isWatched) })
+		},
 		IsSlowerThanSite: n.state.isSlowerThanSite.Load,
 		Verifier:         n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},
@@ -283,6 +286,7 @@ func (n *node) startGateway(context.Context) error {
 	}
 	n.yjsQueue.Store(queue)
 	n.loop.Post(func() { n.fabric.Operations().SetQueueCounter(n.gateway.CountUnstoredConnections) })
+	n.loop.Post(func() { n.fabric.Standbys().OnWarning = n.gateway.WarnStandbys })
 	n.clientServer.startServing(n.gateway, n.reportFailure)
 	return nil
 }

@@ -4,8 +4,10 @@
 
 **Symptom.** The connection went silent every 10 s. With a document opening, an ack took 16 s at the fifth fault and 32 s at the sixth (P5). Nothing was lost.
 
-**Cause.** `recordDisconnect` takes repeated silence for a slow link and doubles `timeoutFactor`, up to 256. `checkPing` multiplies every margin by it.
+**Cause.** `recordDisconnect` took any repeated silence for a slow link and doubled `timeoutFactor`, up to 256. `checkPing` multiplies every margin by it.
 
-**Not fixed.** No change was tried. A lower limit, or a reset after a fast handshake, could make a slow link reconnect for ever, because an empty link answers quickly too. The test covers the monitor with the factor that the connector would set.
+**Fix.** The factor exists for a link so slow that each connection ends before its answers have arrived. So it now grows only after a connection that never
+had all its answers, and any other resets it. A lower limit, or a reset after a fast handshake, could make a slow link reconnect for ever, because an empty link answers quickly too.
 
-**Test.** "a fast connection goes silent after repeated silences" in `sdk/typescript/test/liveness.test.ts`, expected to fail.
+**Test.** "repeated silences extend no timeout if each connection had got its answers" in `sdk/typescript/test/transport.test.ts`. It replaces a test of the monitor alone, which
+passed it the factor, and so could not see the connector choose another.

@@ -27,6 +27,8 @@ type connection struct {
 	spill  spillState
 	// hasTenant is set by the first valid token. The reader owns it.
 	hasTenant bool
+	// primary is the node for which the connection is or was a standby, or nil. The reader owns it.
+	primary *primaryNode
 
 	// mutex guards sessions and orders calls to the Service. Those may block, so the event loop
 	// never takes it.
@@ -42,6 +44,7 @@ type connection struct {
 // HandleEnd implements socket.Receiver.
 func (c *connection) HandleEnd(err error) {
 	c.goAway(classifyReadError(err))
+	c.endStandby()
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -151,7 +154,7 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 		c.lastID = message.Id
 		c.countRequest(admission.Read)
 		c.socket.WaitForDrain() // Their answers are large.
-	} else if message.GetPing() == nil && (message.Id == 0 || message.Id > c.lastID) {
+	} else if message.GetPing() == nil && message.GetStandby() == nil && (message.Id == 0 || message.Id > c.lastID) {
 		return newViolation("no Open has had the ID %d", message.Id)
 	}
 	switch body := message.Body.(type) {
@@ -173,6 +176,8 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 		c.withSession(message.Id, func(s *session) { s.endSession(nil) })
 	case *protocol.ClientMessage_Ping:
 		c.handlePing(body.Ping.Nonce)
+	case *protocol.ClientMessage_Standby:
+		return c.handleStandby(body.Standby)
 	default:
 		return newViolation("the message with ID %d has no known body", message.Id)
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	CheckHealth func() *protocol.Error
 	// IsSpilled, unless it is nil, reports whether the client that has drawn ticket should use another site.
 	IsSpilled func(ticket uint64) bool
+	// SetNodeWatched is that of gateway.Config.
+	SetNodeWatched func(site, node string, isWatched bool)
 	// CountError counts an error that is sent to a client, and ignores nil.
 	CountError func(*protocol.Error)
 	Yjs        httpapi.Yjs
@@ -68,6 +70,7 @@ type Config struct {
 type Handler struct {
 	config     Config
 	keepalives *capacity.KeepaliveBudget
+	standbys   standbySet
 	pages      pageEncoder
 	runs       pagememo.Memo[parts]
 	// notifiedCount counts the connections that get Busy notices, and multiplexedCount those of them with many requests.
@@ -77,7 +80,10 @@ type Handler struct {
 
 // New returns a Handler.
 func New(config Config) *Handler {
-	return &Handler{config: config, keepalives: capacity.NewKeepaliveBudget(), startedAt: time.Now()}
+	return &Handler{
+		config: config, keepalives: capacity.NewKeepaliveBudget(), startedAt: time.Now(),
+		standbys: standbySet{byPrimary: map[primaryNode]map[*connection]struct{}{}},
+	}
 }
 
 func checkHandshake(r *http.Request) *protocol.Error {
@@ -130,6 +136,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if h.config.IsSlow != nil && h.config.IsSlow() {
 		hello.IsSlow = new(true)
+	}
+	if h.config.SetNodeWatched != nil {
+		hello.AcceptsStandby = new(h.hasStandbyCapacity())
 	}
 	if failure := h.config.Sites.FillHello(hello, r); failure != nil {
 		c.goAway(failure)

@@ -183,6 +183,11 @@ func (h *Hub) CloseAll(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// GetOccupancy returns the open connections as a fraction of their limit.
+func (h *Hub) GetOccupancy() float64 {
+	return float64(h.Statistics().ConnectionCount) / float64(h.limits.MaxConnections)
+}
+
 // Statistics returns the current figures.
 func (h *Hub) Statistics() Statistics {
 	h.mutex.Lock()

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/location"
@@ -15,6 +16,14 @@ func (p *Peer) Probe() {
 	} else if !p.IsSelf() && p.dialler.ensureControl() != nil && !p.control.isQueued() {
 		p.monitor.Detector.Probe()
 	}
+}
+
+// GetTimeSinceRoundTrip returns how long ago the peer last acknowledged a frame. It is large without a connection.
+func (p *Peer) GetTimeSinceRoundTrip() time.Duration {
+	if p.control == nil {
+		return math.MaxInt64
+	}
+	return p.manager.env.Clock.Now() - p.control.sent.progressAt
 }
 
 // ConfirmSilence is Probe for a peer that has not answered someone else for silence. The part of that

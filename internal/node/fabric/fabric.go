@@ -32,6 +32,7 @@ import (
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
 	"github.com/bivane/fabric/internal/serving/session"
+	"github.com/bivane/fabric/internal/serving/standby"
 	"github.com/bivane/fabric/internal/upgrade"
 )
 
@@ -113,6 +114,7 @@ type Fabric struct {
 	maintenance *maintenance.Executor
 	operations  *operations.Manager
 	duties      *duty.Scheduler
+	standbys    *standby.Watcher
 	querier     *listing.Querier
 	summaries   *listing.Server
 	archive     *archive.Archive
@@ -146,6 +148,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.migrator = migration.New(env, f.links, f.engine, migration.Config{BytesPerSecond: config.TransferBytesPerSecond}, handler)
 	f.router = routing.NewRouter(env, f.links, f.overlay, f.engine, handler)
 	f.sessions = session.NewManager(env, f.links, f.overlay, f.router, handler)
+	f.standbys = standby.NewWatcher(env, f.links, f.overlay, f.engine)
 	f.placer = placement.New(env, f.links, f.overlay, f.migrator, f.sessions, config.Placement, config.ReplicaCount)
 	f.offload = offload.New(env, f.overlay, handler)
 	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers, f.membership.IsLost)
@@ -380,3 +383,6 @@ func (f *Fabric) Maintenance() *maintenance.Executor { return f.maintenance }
 
 // Migrator returns the driver of the node's moves.
 func (f *Fabric) Migrator() *migration.Migrator { return f.migrator }
+
+// Standbys returns the watcher of the nodes for which clients have standby connections here.
+func (f *Fabric) Standbys() *standby.Watcher { return f.standbys }

@@ -114,6 +114,7 @@ func (w wiring) HandleHealthChange(peer *link.Peer) {
 	w.overlay.HandleHealthChange(peer)
 	w.placer.Impairments.HandleHealthChange()
 	w.router.HandleHealthChange(peer)
+	w.standbys.HandleHealthChange(peer)
 	// Being overdue is frequent and cheap to report, and concerns none of the packages below.
 	previous := w.health[peer]
 	health := peerHealth{isSuspected: peer.IsSuspected(), isUnavailable: !peer.IsAvailable(), isAvoided: peer.IsAvoided()}

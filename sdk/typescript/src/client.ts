@@ -25,6 +25,7 @@ import { getPageEnd } from "./subscription.ts";
 import { fetchToken, type TokenSource } from "./token.ts";
 import * as validation from "./validation.ts";
 import { decodeYDoc, recordUpdate } from "./ydoc.ts";
+import { FollowingWebSocket } from "./yjs-websocket.ts";
 
 const MAX_UINT32 = 2 ** 32 - 1;
 /** Each stored batch of edits names its cluster by this many of the configured URLs. */
@@ -40,6 +41,11 @@ export interface ClientOptions {
   documentId?: string;
   /** The longest delay before the client tries to return to a nearer site. Default: 30 s. */
   returnIntervalMs?: number;
+  /**
+   * Whether a client with a visible document keeps a second connection, to another failure domain. Without
+   * it, a listener needs about 2 s instead of 0.3 s to leave a silent node. Default: true.
+   */
+  standby?: boolean;
   /** Required unless the nodes run without authentication. */
   getToken?: TokenSource;
   /** The user, who never changes: the "sub" of the tokens, or any name if they have none. `getToken` requires it. */
@@ -104,6 +110,7 @@ export class Client extends Emitter<ClientEvents> {
       handleDisconnect: (error) => this.emit("disconnect", error),
       handleDialFailure: (error) => this.emit("warning", error),
     });
+    connector.keepsStandby = options.standby ?? true;
     this.storedEdits = this.createStoredEdits(store, subject ?? "");
     this.context = {
       connector,
@@ -123,6 +130,19 @@ export class Client extends Emitter<ClientEvents> {
   get endpoint(): Endpoint | undefined {
     const { connection } = this.context.connector;
     return connection && !connection.closeReason ? getEndpoint(connection) : undefined;
+  }
+
+  /**
+   * Returns a class for y-websocket's option WebSocketPolyfill. Its sockets go to the node that this client
+   * uses, whatever host their URL has, and follow the client to another.
+   */
+  createYjsWebSocketClass(): typeof WebSocket {
+    const { connector } = this.context;
+    return class extends FollowingWebSocket {
+      constructor(url: string, protocols?: string | string[]) {
+        super(connector, url, protocols);
+      }
+    } as unknown as typeof WebSocket;
   }
 
   /** Opens a document, and creates it unless the session is read-only. No event is synchronous. */
@@ -261,7 +281,8 @@ export class Client extends Emitter<ClientEvents> {
   async readChanges(prefix: string, options: ChangeOptions = {}): Promise<protocol.ChangePage> {
     const { cursor = "" } = options;
     validation.validateCursor(cursor);
-    return (await this.runPrefixOperation(prefix, { readChanges: { cursor } }, options)).changePage!;
+    return (await this.runPrefixOperation(prefix, { readChanges: { cursor } }, options))
+      .changePage!;
   }
 
   /** Yields each page of `readChanges` that has changes. Store a page's cursor after its changes have been handled. */

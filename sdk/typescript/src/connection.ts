@@ -13,6 +13,8 @@ export const FRAME_TARGET_BYTES = 32 << 10;
 const TRANSFER_POLL_INTERVAL_MS = 100;
 const REQUEST_POLL_INTERVAL_MS = 10;
 const MAX_REQUEST_WAIT_MS = 2000;
+/** By this age of a connection, the sessions have sent what they had pending. */
+const MIN_CATCH_UP_MS = 1000;
 
 /** A ClientMessage without its stream ID. */
 export type Command = Omit<protocol.ClientMessage, "id">;
@@ -46,6 +48,8 @@ export class Connection {
   closeReason?: BivaneError;
   /** No stream awaited an answer when the connection closed. */
   wasIdle = false;
+  /** At some time after MIN_CATCH_UP_MS, the node had answered all that the client awaited. */
+  hasCaughtUp = false;
   liveness?: LivenessMonitor;
   /** See LivenessTarget.handleSilence. */
   onSilence?: (signal: AbortSignal) => void;
@@ -55,6 +59,8 @@ export class Connection {
   readonly throttle = new RequestThrottle();
   readonly transfer = new TransferTracker();
 
+  /** Set while the connection is a standby. */
+  private onStandbyWarning?: (warning: protocol.StandbyWarning) => void;
   private readonly assembler = new FrameAssembler();
   private readonly socket: WebSocket;
   private readonly controller = new AbortController();
@@ -142,6 +148,20 @@ export class Connection {
     return rttMs;
   }
 
+  /** Makes the node watch that of `primary`, and pass its warnings to `onWarning`. */
+  startStandby(
+    { site, node }: protocol.Hello,
+    onWarning: (warning: protocol.StandbyWarning) => void,
+  ): void {
+    this.onStandbyWarning = onWarning;
+    this.sendMessage({ id: 0, standby: { site, node } });
+  }
+
+  endStandby(): void {
+    this.onStandbyWarning = undefined;
+    this.sendMessage({ id: 0, standby: { site: "", node: "" } });
+  }
+
   /** Closes the socket and passes `reason` to every stream. */
   close(reason = createRetryableError("connection_replaced", "the client left the node")): void {
     if (this.closeReason) return;
@@ -192,6 +212,8 @@ export class Connection {
       this.transfer.recordPart(this.assembler.hasIncompleteMessage);
       for (const message of messages) this.handleMessage(message);
       this.throttle.sendHeldRequests();
+      this.hasCaughtUp ||=
+        performance.now() - this.createdAt > MIN_CATCH_UP_MS && this.getExpectation() === "none";
     } catch (error) {
       this.fail("invalid_response", String(error));
     }
@@ -200,6 +222,9 @@ export class Connection {
   private handleMessage(message: protocol.ServerMessage): void {
     if (message.hello) return this.handleHello(message.hello);
     if (message.goAway) return this.close(decodeError(message.goAway));
+    if (message.standbyWarning) return this.onStandbyWarning?.(message.standbyWarning);
+    // A busy node is relieved of its standbys first.
+    if (this.onStandbyWarning && (message.busy ?? message.avoidSiteMs)) return this.close();
     if (message.busy) return this.throttle.recordBusy(message.busy);
     if (message.avoidSiteMs) {
       this.avoidSiteMs = message.avoidSiteMs;
@@ -217,7 +242,7 @@ export class Connection {
   private handlePong({ nonce, keepaliveMs }: protocol.Pong): void {
     // The node is still reading what the client has sent.
     if (nonce === 0) return this.transfer.recordProgress();
-    this.liveness?.setKeepaliveInterval(isPageHidden() ? 0 : keepaliveMs);
+    this.liveness?.setKeepaliveInterval(isPageHidden() || this.onStandbyWarning ? 0 : keepaliveMs);
     this.pongs.get(nonce)?.resolve();
     this.pongs.delete(nonce);
   }
@@ -230,7 +255,7 @@ export class Connection {
     this.liveness = new LivenessMonitor(
       {
         getExpectation: () => this.getExpectation(),
-        wasRecentlyBusy: () => this.throttle.wasRecentlyBusy,
+        pingsRarely: () => this.throttle.wasRecentlyBusy || this.onStandbyWarning !== undefined,
         delaysPings: () => this.throttle.delaysPings,
         getBusyMs: () => this.throttle.remainingMs,
         sendPing: () => void this.measureRtt(),

@@ -6,8 +6,9 @@ import { DialRace } from "./dial-race.ts";
 import { Locator } from "./discovery/locator.ts";
 import { BivaneError, createRetryableError } from "./errors.ts";
 import { waitForAlternativeSite, waitForNearerSite } from "./nearer-site.ts";
-import { watchNetwork } from "./page.ts";
+import { isPageHidden, watchNetwork } from "./page.ts";
 import type { DialPlan, Site, SiteRanking } from "./sites.ts";
+import { StandbyKeeper } from "./standby.ts";
 
 /** Spreads the reconnects of a failed site's clients that await no answer. */
 const MAX_IDLE_RECONNECT_DELAY_MS = 500;
@@ -19,7 +20,10 @@ const MAX_UNSTABLE_COUNT = 3;
 const SUSPICION_LIFETIME_MS = 2000;
 /** After this time a silent connection is closed, so that its sessions no longer count as synced. */
 const MAX_SILENCE_MS = 18_000;
-/** A silence within this long of the previous one, times the current factor, doubles the factor. */
+/**
+ * A silence within this long of the previous one, times the current factor, doubles the factor. That is for a link
+ * so slow that each connection ends before its answers have arrived, so one that has caught up resets it.
+ */
 const REPEATED_SILENCE_MS = 15_000;
 const MAX_TIMEOUT_FACTOR = 256;
 
@@ -33,11 +37,12 @@ export interface ConnectorListener {
 /** Keeps one connection open, to the nearest site that works. */
 export class Connector {
   connection?: Connection;
-  /** The open sessions. */
+  /** The open sessions and y-websocket sockets. */
   readonly editors = new Set<{ hasPendingEdits(): boolean }>();
   /** Whether each is urgent. */
   private readonly waiters = new Map<Deferred, boolean>();
   locator?: Locator;
+  keepsStandby = true;
   private raceController?: AbortController;
   private controller = new AbortController();
   private idleDelay?: AbortController;
@@ -137,20 +142,47 @@ export class Connector {
     let connection = await this.dialWithRetries(firstPlan, signal);
     while (!signal.aborted) {
       const connectedAt = performance.now();
-      const replacement = await this.useConnection(connection);
-      unstableCount = performance.now() - connectedAt < STABLE_LIFETIME_MS ? unstableCount + 1 : 0;
-      if (unstableCount === 0) backoff.reset();
-      if (!replacement) {
-        signal.throwIfAborted();
-        if (unstableCount > MAX_UNSTABLE_COUNT) await sleep(backoff.takeDelayMs(), signal);
-        else if (connection.wasIdle) await this.delayIdleReconnect();
+      const standby = new StandbyKeeper(connection, this.ranking, {
+        isNeeded: () => this.keepsStandby && this.editors.size > 0 && !isPageHidden(),
+        isAfterFailure: Number.isFinite(this.lastFailure.time),
+      });
+      let next: Connection | undefined;
+      try {
+        next = await this.useConnection(connection, standby);
+        const isStable = performance.now() - connectedAt >= STABLE_LIFETIME_MS;
+        unstableCount = isStable ? 0 : unstableCount + 1;
+        if (isStable) backoff.reset();
+        next ??= await raceTakeover(standby, signal, (redialSignal) =>
+          this.redial(connection, unstableCount, backoff, redialSignal),
+        );
+      } finally {
+        standby.stop(next);
       }
-      const plan = this.ranking.planFailover(connection, connection.closeReason!.code);
-      // A site that accepts connections and then drops them must not hold the client.
-      if (unstableCount > 1) plan.preference = undefined;
-      connection = replacement ?? (await this.dialWithRetries(plan, signal));
+      connection = next;
     }
     connection.close();
+  }
+
+  /** `unstableCount` connections in a row, up to `failed`, have ended within STABLE_LIFETIME_MS. */
+  private async redial(
+    failed: Connection,
+    unstableCount: number,
+    backoff: Backoff,
+    signal: AbortSignal,
+  ): Promise<Connection> {
+    signal.throwIfAborted();
+    if (unstableCount > MAX_UNSTABLE_COUNT) await sleep(backoff.takeDelayMs(), signal);
+    else if (failed.wasIdle && !this.isAwaited()) await this.delayIdleReconnect();
+    const plan = this.ranking.planFailover(failed, failed.closeReason!.code);
+    // A site that accepts connections and then drops them must not hold the client.
+    if (unstableCount > 1) plan.preference = undefined;
+    return this.dialWithRetries(plan, signal);
+  }
+
+  /** Reports whether an edit or a request waits for a connection. */
+  private isAwaited(): boolean {
+    const editors = [...this.editors];
+    return [...this.waiters.values()].includes(true) || editors.some((e) => e.hasPendingEdits());
   }
 
   private async delayIdleReconnect(): Promise<void> {
@@ -161,9 +193,7 @@ export class Connector {
   /** A change of the network abandons the attempts in progress, and their backoff. */
   private async dialWithRetries(plan: DialPlan, signal: AbortSignal): Promise<Connection> {
     const listener = {
-      isUrgent: () =>
-        [...this.waiters.values()].includes(true) ||
-        [...this.editors].some((editor) => editor.hasPendingEdits()),
+      isUrgent: () => this.isAwaited(),
       handleDialFailure: (error: Error) => this.listener.handleDialFailure(error),
     };
     for (;;) {
@@ -179,7 +209,10 @@ export class Connector {
   }
 
   /** Uses `connection` until it closes, or until another one, which it returns, replaces it. */
-  private async useConnection(connection: Connection): Promise<Connection | undefined> {
+  private async useConnection(
+    connection: Connection,
+    standby: StandbyKeeper,
+  ): Promise<Connection | undefined> {
     let replacement: Connection | undefined;
     const replaceConnection = (next: Promise<Connection>, reason?: BivaneError) => {
       const adopt = async (nextConnection: Connection) => {
@@ -191,10 +224,13 @@ export class Connector {
       };
       next.then(adopt, () => {});
     };
+    const createSilenceError = () =>
+      createRetryableError("node_silent", `${connection.url} did not answer a ping`);
+    void standby.takeover.promise.then(() => connection.close(createSilenceError()));
     // The silent node is kept until another answers or MAX_SILENCE_MS pass, so a short local stall costs no reconnect.
     connection.onSilence = (signal) => {
       this.ranking.recordFailure(connection.url, "node_silent");
-      const reason = createRetryableError("node_silent", `${connection.url} did not answer a ping`);
+      const reason = createSilenceError();
       const plan = this.ranking.planFailover(connection, reason.code);
       replaceConnection(this.dialWithRetries(plan, signal), reason);
       sleep(MAX_SILENCE_MS, signal).then(
@@ -220,7 +256,7 @@ export class Connector {
     this.recordDisconnect(connection, error);
     if (replacement?.hello.node === connection.hello.node) this.lastFailure.site = "";
     this.listener.handleDisconnect(error);
-    return replacement;
+    return replacement ?? standby.successor;
   }
 
   private publishConnection(connection: Connection): void {
@@ -237,7 +273,10 @@ export class Connector {
   private recordDisconnect(connection: Connection, error: BivaneError): void {
     const { code } = error;
     const now = performance.now();
-    const isRepeated = now - this.lastSilenceTime < this.timeoutFactor * REPEATED_SILENCE_MS;
+    const isRepeated =
+      !connection.hasCaughtUp &&
+      !connection.wasIdle &&
+      now - this.lastSilenceTime < this.timeoutFactor * REPEATED_SILENCE_MS;
     if (!isRepeated) this.timeoutFactor = 1;
     if (code === "connection_replaced") return;
     this.ranking.recordError(connection.url, error);
@@ -249,4 +288,21 @@ export class Connector {
     if (isRepeated) this.timeoutFactor = Math.min(2 * this.timeoutFactor, MAX_TIMEOUT_FACTOR);
     this.lastSilenceTime = now;
   }
+}
+
+/** Resolves with the standby's successor or with the result of `dial`, whichever comes first. */
+async function raceTakeover(
+  standby: StandbyKeeper,
+  signal: AbortSignal,
+  dial: (signal: AbortSignal) => Promise<Connection>,
+): Promise<Connection> {
+  const controller = new AbortController();
+  const dialled = dial(AbortSignal.any([signal, controller.signal]));
+  const winner = await Promise.race([standby.takeover.promise, dialled]);
+  controller.abort();
+  dialled.then(
+    (connection) => connection === winner || connection.close(),
+    () => {},
+  );
+  return winner;
 }

@@ -7,7 +7,7 @@ const PING_DELAY_MS = 100;
 const PONG_TIMEOUT_MS = 200;
 /** It saves a busy node most pings, and still finds one that has stopped within a second. */
 const BUSY_PING_DELAY_MS = 600;
-const BUSY_KEEPALIVE_INTERVAL_MS = 25_000;
+const LONG_KEEPALIVE_INTERVAL_MS = 25_000;
 const QUEUEING_FACTOR = 3;
 const QUEUEING_HALF_LIFE_MS = 2000;
 const KEEPALIVE_INTERVAL_MS = 10_000;
@@ -32,7 +32,8 @@ export interface LivenessTarget {
   getExpectation(): Expectation;
   /** Returns the time until the node's last Busy notice expires. */
   getBusyMs?(): number;
-  wasRecentlyBusy?(): boolean;
+  /** The node was recently busy, or the connection is a standby. */
+  pingsRarely?(): boolean;
   delaysPings?(): boolean;
   sendPing(): void;
   /** The node is silent. `signal` aborts when it sends a message or the monitor stops. */
@@ -46,6 +47,7 @@ export class LivenessMonitor {
   private queueing = { delayMs: 0, time: performance.now() };
   private nodeKeepaliveMs = 0;
   private silentSince = performance.now();
+  private pingedAt = 0;
   private phase: "idle" | "waiting" | "pinged" = "idle";
   private silence?: AbortController;
   private timer?: ReturnType<typeof setTimeout>;
@@ -60,6 +62,16 @@ export class LivenessMonitor {
 
   get isSilent(): boolean {
     return this.silence?.signal.aborted === false;
+  }
+
+  /** The age of the ping after which nothing has arrived, if there is one. */
+  get pingAgeMs(): number | undefined {
+    return this.phase === "pinged" ? performance.now() - this.pingedAt : undefined;
+  }
+
+  get queueingDelayMs(): number {
+    const { delayMs, time } = this.queueing;
+    return delayMs / 2 ** ((performance.now() - time) / QUEUEING_HALF_LIFE_MS);
   }
 
   /**
@@ -96,7 +108,7 @@ export class LivenessMonitor {
   recordRtt(sampleMs: number): void {
     // A sample below rttMs shows a queue at the time of the previous one, which may be long ago.
     this.queueing.delayMs = Math.max(this.queueing.delayMs, this.rttMs - sampleMs);
-    const delayMs = Math.max(this.getQueueingDelayMs(), sampleMs - this.rttMs);
+    const delayMs = Math.max(this.queueingDelayMs, sampleMs - this.rttMs);
     this.queueing = { delayMs, time: performance.now() };
     this.rttMs = Math.min(sampleMs, this.rttMs + (sampleMs - this.rttMs) / 8);
   }
@@ -118,13 +130,8 @@ export class LivenessMonitor {
     this.silence?.abort();
   }
 
-  private getQueueingDelayMs(): number {
-    const { delayMs, time } = this.queueing;
-    return delayMs / 2 ** ((performance.now() - time) / QUEUEING_HALF_LIFE_MS);
-  }
-
   private extendForQueueing(durationMs: number): number {
-    return Math.max(durationMs, QUEUEING_FACTOR * this.getQueueingDelayMs());
+    return Math.max(durationMs, QUEUEING_FACTOR * this.queueingDelayMs);
   }
 
   private startWaiting(): void {
@@ -134,8 +141,8 @@ export class LivenessMonitor {
 
   private checkSilence(): void {
     const isIdle = this.target.getExpectation() === "none";
-    const keepaliveMs = this.target.wasRecentlyBusy?.()
-      ? BUSY_KEEPALIVE_INTERVAL_MS
+    const keepaliveMs = this.target.pingsRarely?.()
+      ? LONG_KEEPALIVE_INTERVAL_MS
       : this.nodeKeepaliveMs || KEEPALIVE_INTERVAL_MS;
     const pingDelayMs = this.target.delaysPings?.() ? BUSY_PING_DELAY_MS : PING_DELAY_MS;
     const intervalMs = isIdle ? keepaliveMs : this.extendForQueueing(pingDelayMs);
@@ -157,6 +164,7 @@ export class LivenessMonitor {
 
   private startPing(): void {
     this.phase = "pinged";
+    this.pingedAt = performance.now();
     this.target.sendPing();
     this.checkPing(0);
   }

@@ -180,6 +180,12 @@ export class SiteRanking {
     return this.documentId ? urls[selectNodeIndex(this.documentId, urls.length)] : undefined;
   }
 
+  /** Reports whether `site` has a node that has not failed recently, and has not sent the client away. */
+  isUsable(site: Site): boolean {
+    const isAvoided = performance.now() < (this.returnTimes.get(site.name) ?? 0);
+    return !isAvoided && this.selectUrl(site) !== undefined;
+  }
+
   hasFailed(url: string): boolean {
     return performance.now() - (this.failureTimes.get(url) ?? -Infinity) < PENALTY_DURATION_MS;
   }

@@ -78,11 +78,3 @@ test("a second sample corrects the RTT of a connection that opened during overlo
   vi.runAllTimers();
   expect(performance.now() - startedAt).toBe(310);
 });
-
-test.fails("a fast connection goes silent after repeated silences", () => {
-  const { monitor, measureTimeoutMs } = startMonitor("download");
-  // The connector's extension after four silences.
-  monitor.extendTimeout(8, 120_000);
-  monitor.recordRtt(RTT_MS);
-  expect(measureTimeoutMs()).toBeLessThan(10_000);
-});

@@ -1,7 +1,8 @@
 import { expect, onTestFinished, test, vi } from "vitest";
-import { Deferred } from "../src/async.ts";
+import { Deferred, sleep } from "../src/async.ts";
 import { BivaneError, createRetryableError } from "../src/errors.ts";
 import { FrameAssembler } from "../src/frame-assembler.ts";
+import { LivenessMonitor } from "../src/liveness.ts";
 import { Opened, Response, ServerFrame } from "../src/protocol.ts";
 import { retryRequest } from "../src/requests.ts";
 import { createClient } from "./fixtures.ts";
@@ -96,4 +97,22 @@ test("a silent connection ends although no other node answers", async () => {
   const reason = await new Promise((resolve) => client.on("disconnect", resolve));
   expect(reason).toHaveProperty("code", "node_silent");
   expect(client.endpoint).toBeUndefined();
+});
+
+test("repeated silences extend no timeout if each connection had got its answers", async () => {
+  const node = await MockNode.start("london");
+  node.answerMessage = ({ open }) => (open ? [{ opened: Opened.decode(new Uint8Array()) }] : []);
+  const extendTimeout = vi.spyOn(LivenessMonitor.prototype, "extendTimeout");
+  onTestFinished(() => extendTimeout.mockRestore());
+  const client = createClient({ sites: [node.describeSite()] });
+  await client.open("document", { skipHistory: true }).waitSynced();
+  for (let count = 0; count < 2; count++) {
+    // The second sample of the RTT arrives within this time.
+    await sleep(2200);
+    for (const socket of node.server.clients) socket.pause();
+    const connected = new Promise((resolve) => client.on("connect", resolve));
+    client.open(`opening-${count}`, { skipHistory: true });
+    await connected;
+  }
+  expect(extendTimeout.mock.calls.map(([factor]) => factor)).toEqual([1, 1, 1]);
 });

@@ -52,8 +52,9 @@ type connection struct {
 	// claims is nil if the client uses Job.Token.
 	claims              *auth.Claims
 	hasToken, hasOpened atomic.Bool
-	// isYjs is set if a yjsClient dials through the connection, which then has no client.Client.
-	isYjs bool
+	// isPlainYjs is set if a yjsClient without the wrapper dials through the connection, which then has no client.Client.
+	isPlainYjs      bool
+	disablesStandby bool
 	// getClient connects on first use, so that a generator does not dial everything at once.
 	getClient func() *client.Client
 }
@@ -152,7 +153,7 @@ func (c *connection) takeHandshakeRoundTrips() int {
 func (p *connectionPool) newConnection(plan workload.Member, documentID string) *connection {
 	c := &connection{
 		pool: p, user: plan.User, siteRTT: p.generator.world.GetUserRTT(plan.User, plan.Site),
-		capacity: p.generator.job.Scenario.Topology.SessionsPerConnection,
+		capacity: p.generator.job.Scenario.Topology.SessionsPerConnection, disablesStandby: p.generator.job.Scenario.Topology.DisableStandby,
 	}
 	if plan.HasOwnToken() {
 		c.claims = &auth.Claims{Permissions: []auth.Permission{auth.Read}, Placement: new(!plan.IsBot)}
@@ -161,7 +162,7 @@ func (p *connectionPool) newConnection(plan workload.Member, documentID string) 
 		}
 	}
 	c.getClient = sync.OnceValue(func() *client.Client {
-		config := client.Config{DocumentID: documentID, Dial: c.dialNode, TLSConfig: p.tlsConfig}
+		config := client.Config{DocumentID: documentID, Dial: c.dialNode, TLSConfig: p.tlsConfig, DisableStandby: c.disablesStandby}
 		for _, site := range plan.SeedSites {
 			config.URLs = append(config.URLs, p.sortedURLs[site][0])
 		}
@@ -190,7 +191,7 @@ func (p *connectionPool) acquireConnection(m *member) *connection {
 	}
 	if m.plan.HasOwnToken() || m.plan.SeedSites != nil || m.plan.MayVanish || m.yjs != nil {
 		c := p.newConnection(m.plan, documentID)
-		c.destination, c.capacity, c.memberCount, c.isYjs = target, 1, 1, m.yjs != nil
+		c.destination, c.capacity, c.memberCount, c.isPlainYjs = target, 1, 1, m.yjs != nil && m.document.plan.Group.DisableWrapper
 		p.generator.recorder.addConnections(1)
 		return c
 	}
@@ -221,7 +222,7 @@ func (p *connectionPool) releaseConnection(c *connection) {
 	c.memberCount--
 	if c.memberCount == 0 {
 		available = slices.DeleteFunc(available, func(other *connection) bool { return other == c })
-		if !c.isYjs {
+		if !c.isPlainYjs {
 			c.getClient().Close()
 		}
 		p.generator.recorder.addConnections(-1)
@@ -239,7 +240,8 @@ func (p *connectionPool) getSharedClient(site int) *client.Client {
 	if index == len(p.shared[site]) {
 		// An arbitrary main document keeps the client on one node, whichever documents it writes.
 		user, documentID := world.DrawUser(p.random, site, 0), fmt.Sprint(rand.Int())
-		p.shared[site] = append(p.shared[site], p.newConnection(workload.Member{User: user}, documentID))
+		shared := p.newConnection(workload.Member{User: user}, documentID)
+		shared.disablesStandby, p.shared[site] = true, append(p.shared[site], shared)
 	}
 	return p.shared[site][index].getClient()
 }

@@ -35,8 +35,9 @@ type yjsClient struct {
 	edits          []yjsEdit
 	confirmedCount int
 	// socket is nil while the client is disconnected.
-	socket   *yjsSocket
-	isSynced bool
+	socket *yjsSocket
+	// isSynced concerns socket, and hasSynced the sockets that the wrapper has replaced with it.
+	isSynced, hasSynced bool
 	// awarenessClocks holds the last clock of each Yjs client, this one included.
 	awarenessClocks map[uint64]uint64
 }
@@ -57,17 +58,16 @@ func (c *yjsClient) startSession(path *connection) (stop func()) {
 	runLocked := bindCallback(c.member, func(_ *member, action func(time.Duration), now time.Duration) { action(now) })
 	go func() {
 		for failureCount := 0; ; failureCount++ {
-			err := c.runConnection(ctx, path, failureCount, runLocked)
-			closed, _ := errors.AsType[wsutil.ClosedError](err)
-			if closed.Code >= firstTerminalCloseCode && closed.Code <= lastTerminalCloseCode && closed.Code != closeCodeToken {
+			err := c.runSocket(ctx, path, failureCount, runLocked)
+			if isTerminalClose(err) {
 				runLocked(func(now time.Duration) { c.member.handleError(err, now) })
 				return
 			}
 			runLocked(func(time.Duration) {
-				if c.isSynced {
+				if c.isSynced || c.hasSynced {
 					failureCount = -1
 				}
-				c.socket, c.isSynced = nil, false
+				c.socket, c.isSynced, c.hasSynced = nil, false, false
 			})
 			if !sleepFor(ctx, min(minYjsBackoff<<min(failureCount+1, 8), maxYjsBackoff)) {
 				return
@@ -77,16 +77,43 @@ func (c *yjsClient) startSession(path *connection) (stop func()) {
 	return cancel
 }
 
-// runConnection returns why the connection has ended. runLocked runs an action unless the session has been replaced.
-func (c *yjsClient) runConnection(ctx context.Context, path *connection, failureCount int, runLocked func(func(time.Duration))) error {
+func isTerminalClose(err error) bool {
+	closed, _ := errors.AsType[wsutil.ClosedError](err)
+	return closed.Code >= firstTerminalCloseCode && closed.Code <= lastTerminalCloseCode && closed.Code != closeCodeToken
+}
+
+// runSocket returns why the WebSocket that y-websocket sees has closed. The library's wrapper keeps that open
+// while it follows its client to another node. runLocked runs an action unless the session has been replaced.
+func (c *yjsClient) runSocket(ctx context.Context, path *connection, failureCount int, runLocked func(func(time.Duration))) error {
+	if path.isPlainYjs {
+		sites := path.pool.generator.world.Neighbours[path.user.Site]
+		urls := path.pool.sortedURLs[sites[failureCount/yjsAttemptsPerSite%min(yjsSiteCount, len(sites))]]
+		nodeIndex := protocol.SelectNodeIndex(c.member.document.plan.ID, len(urls)) + failureCount%yjsAttemptsPerSite
+		return c.runConnection(ctx, path, urls[nodeIndex%len(urls)], runLocked)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	documentID := c.member.document.plan.ID
-	sites := path.pool.generator.world.Neighbours[path.user.Site]
-	urls := path.pool.sortedURLs[sites[failureCount/yjsAttemptsPerSite%min(yjsSiteCount, len(sites))]]
-	runLocked(func(time.Duration) { c.reader.RecordReopen() })
-	nodeIndex := protocol.SelectNodeIndex(documentID, len(urls)) + failureCount%yjsAttemptsPerSite
-	socket, err := path.dialYjsSocket(ctx, urls[nodeIndex%len(urls)], documentID)
+	for {
+		baseURL, connected, err := path.getClient().WatchNode(ctx)
+		if err != nil {
+			return err
+		}
+		// After a close, the wrapper pings the node to find out whether its client stays there.
+		if err = c.runConnection(connected, path, baseURL, runLocked); isTerminalClose(err) || sleepFor(connected, path.siteRTT) && connected.Err() == nil {
+			return err
+		}
+	}
+}
+
+// runConnection returns why the connection has ended.
+func (c *yjsClient) runConnection(ctx context.Context, path *connection, baseURL string, runLocked func(func(time.Duration))) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	runLocked(func(time.Duration) {
+		c.socket, c.hasSynced, c.isSynced = nil, c.hasSynced || c.isSynced, false
+		c.reader.RecordReopen()
+	})
+	socket, err := path.dialYjsSocket(ctx, baseURL, c.member.document.plan.ID)
 	if err != nil {
 		return err
 	}

@@ -61,6 +61,7 @@ type Topology struct {
 	NodeMbit              float64          `toml:"node_mbit"`
 	SessionsPerConnection int              `toml:"sessions_per_connection"`
 	ClientTLS             bool             `toml:"client_tls"`
+	DisableStandby        bool             `toml:"disable_standby"`
 	TokenLifetime         Duration         `toml:"token_lifetime"`
 }
 
@@ -93,6 +94,7 @@ type Group struct {
 	SeedAt         Selector   `toml:"seed_at"`
 
 	Protocol         Protocol   `toml:"protocol"`
+	DisableWrapper   bool       `toml:"disable_wrapper"`
 	Session          Duration   `toml:"session"`
 	NewFraction      float64    `toml:"new_fraction"`
 	DeletedFraction  float64    `toml:"deleted_fraction"`

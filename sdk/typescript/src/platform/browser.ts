@@ -4,8 +4,8 @@ import { createRetryableError } from "../errors.ts";
 import { IndexedDbEditStore } from "../indexeddb-store.ts";
 
 /** Opens a WebSocket to `url`. */
-export function createWebSocket(url: string, subprotocol: string): WebSocket {
-  return new WebSocket(url, subprotocol);
+export function createWebSocket(url: string, subprotocols: string | string[]): WebSocket {
+  return new WebSocket(url, subprotocols);
 }
 
 /** Returns the default of ClientOptions.store. */

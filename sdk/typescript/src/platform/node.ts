@@ -8,14 +8,14 @@ import { MAX_DOCUMENT_BYTES } from "../validation.ts";
 const CLOSE_TIMEOUT_MS = 500;
 
 /** Opens a WebSocket to `url`. Node 20 has no WebSocket class of its own. */
-export function createWebSocket(url: string, subprotocol: string): WebSocket {
+export function createWebSocket(url: string, subprotocols: string | string[]): WebSocket {
   const options = {
     // One message may hold a snapshot of the largest document.
     maxPayload: 2 * MAX_DOCUMENT_BYTES,
     perMessageDeflate: false,
     closeTimeout: CLOSE_TIMEOUT_MS,
   };
-  return new NodeWebSocket(url, subprotocol, options) as unknown as WebSocket;
+  return new NodeWebSocket(url, subprotocols, options) as unknown as WebSocket;
 }
 
 /** Returns the default of ClientOptions.store. */

@@ -13,6 +13,19 @@ import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
  * whose body it does not know. A server refuses a command with an unknown field.
  */
 
+/**
+ * StandbyWarning is what a node has found about the node of a Standby. The two may only have lost each
+ * other, so the client leaves its node only if it gets no answer from it either.
+ */
+export enum StandbyWarning {
+  STANDBY_WARNING_UNSPECIFIED = 0,
+  /** STANDBY_WARNING_SILENT - The node has not answered for longer than a lost packet explains. The client pings it. */
+  STANDBY_WARNING_SILENT = 1,
+  /** STANDBY_WARNING_FAILED - The node counts as failed. */
+  STANDBY_WARNING_FAILED = 2,
+  UNRECOGNIZED = -1,
+}
+
 /** ClientFrame is one WebSocket message from the client. */
 export interface ClientFrame {
   messages: ClientMessage[];
@@ -30,7 +43,7 @@ export interface ServerFrame {
 export interface ClientMessage {
   /**
    * The session or request. Each Open and Request takes an ID above every earlier one on the
-   * connection, starting at 1. Messages for a session that has ended are ignored. 0 for Ping.
+   * connection, starting at 1. Messages for a session that has ended are ignored. 0 for Ping and Standby.
    */
   id: number;
   open?: Open | undefined;
@@ -48,6 +61,7 @@ export interface ClientMessage {
     | undefined;
   /** Replaces Open.hidden. */
   setHidden?: boolean | undefined;
+  standby?: Standby | undefined;
 }
 
 /** ServerMessage is one event. */
@@ -104,6 +118,7 @@ export interface ServerMessage {
    * working, so a client that knows no nearby site stays. It is sent at most once.
    */
   avoidSiteMs?: number | undefined;
+  standbyWarning?: StandbyWarning | undefined;
 }
 
 /**
@@ -135,7 +150,21 @@ export interface Hello {
     | boolean
     | undefined;
   /** The node's network is slower than that of its site's other nodes. A client that has a connection keeps that one. */
-  isSlow?: boolean | undefined;
+  isSlow?:
+    | boolean
+    | undefined;
+  /** Present if the node knows Standby, and true if it has the capacity for one. */
+  acceptsStandby?: boolean | undefined;
+}
+
+/**
+ * Standby makes the connection wait for the failure of another node, which the client is using. The node
+ * that receives it checks that one, and sends a StandbyWarning if it fails. It closes a standby connection
+ * with "overloaded" when it needs the capacity. A connection can become a standby once, and an empty Standby ends that.
+ */
+export interface Standby {
+  site: string;
+  node: string;
 }
 
 /** Site lists the client URLs of one site. */
@@ -852,6 +881,7 @@ function createBaseClientMessage(): ClientMessage {
     ping: undefined,
     yjsUpdate: undefined,
     setHidden: undefined,
+    standby: undefined,
   };
 }
 
@@ -886,6 +916,9 @@ export const ClientMessage: MessageFns<ClientMessage> = {
     }
     if (message.setHidden !== undefined) {
       writer.uint32(120).bool(message.setHidden);
+    }
+    if (message.standby !== undefined) {
+      Standby.encode(message.standby, writer.uint32(2562).fork()).join();
     }
     return writer;
   },
@@ -983,6 +1016,14 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             message.setHidden = reader.bool();
             continue;
           }
+          case 320: {
+            if (tag !== 2562) {
+              break;
+            }
+
+            message.standby = Standby.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1014,6 +1055,7 @@ function createBaseServerMessage(): ServerMessage {
     presenceRefused: undefined,
     busy: undefined,
     avoidSiteMs: undefined,
+    standbyWarning: undefined,
   };
 }
 
@@ -1066,6 +1108,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
     }
     if (message.avoidSiteMs !== undefined) {
       writer.uint32(128).uint32(message.avoidSiteMs);
+    }
+    if (message.standbyWarning !== undefined) {
+      writer.uint32(2560).int32(message.standbyWarning);
     }
     return writer;
   },
@@ -1211,6 +1256,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             message.avoidSiteMs = reader.uint32();
             continue;
           }
+          case 320: {
+            if (tag !== 2560) {
+              break;
+            }
+
+            message.standbyWarning = reader.int32() as any;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1235,6 +1288,7 @@ function createBaseHello(): Hello {
     hasProvisionalSites: undefined,
     hasYjsSync: undefined,
     isSlow: undefined,
+    acceptsStandby: undefined,
   };
 }
 
@@ -1266,6 +1320,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.isSlow !== undefined) {
       writer.uint32(2080).bool(message.isSlow);
+    }
+    if (message.acceptsStandby !== undefined) {
+      writer.uint32(2560).bool(message.acceptsStandby);
     }
     return writer;
   },
@@ -1353,6 +1410,71 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.isSlow = reader.bool();
+            continue;
+          }
+          case 320: {
+            if (tag !== 2560) {
+              break;
+            }
+
+            message.acceptsStandby = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseStandby(): Standby {
+  return { site: "", node: "" };
+}
+
+export const Standby: MessageFns<Standby> = {
+  encode(message: Standby, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.site !== "") {
+      writer.uint32(10).string(message.site);
+    }
+    if (message.node !== "") {
+      writer.uint32(18).string(message.node);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Standby {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseStandby();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.site = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.node = reader.string();
             continue;
           }
         }

@@ -1,0 +1,217 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/bivane/fabric/client/internal/standby"
+	"github.com/bivane/fabric/client/protocol"
+)
+
+const (
+	// standbyDelay keeps the second handshake out of an open and out of short programs. After a failure,
+	// failoverStandbyDelay keeps it out of the crowd's reconnect.
+	standbyDelay, failoverStandbyDelay = 2 * time.Second, 10 * time.Second
+	// Each failed attempt multiplies the delay by standbyBackoffFactor, because a full node pays a handshake for it.
+	standbyBackoffFactor, maxStandbyDelay = 4, 5 * time.Minute
+	// standbyKeepaliveInterval is within the timeouts of nodes, proxies and NATs.
+	standbyKeepaliveInterval = 25 * time.Second
+)
+
+var errNoStandby = errors.New("no node takes a standby connection")
+
+// standbyKeeper keeps an idle connection to another failure domain than that of primary. The node there warns the
+// Client when primary's node falls silent, and replaces it without a handshake. Client.mutex guards it.
+type standbyKeeper struct {
+	primary *connection
+	// spare is nil while there is no such connection.
+	spare  *connection
+	cancel context.CancelFunc
+	// failedUntil is the end of the last warning that primary's node has failed.
+	failedUntil time.Duration
+}
+
+func (c *Client) needsStandby() bool {
+	for session := range c.sessions {
+		if !session.options.Hidden {
+			return true
+		}
+	}
+	return c.nodeWatcherCount > 0
+}
+
+// startStandby does nothing if the Client has a keeper, or needs none.
+func (c *Client) startStandby() {
+	conn := c.connection
+	if c.standby != nil || c.config.DisableStandby || conn == nil || conn.hello.AcceptsStandby == nil || !c.needsStandby() {
+		return
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.standby = &standbyKeeper{primary: conn, cancel: cancel}
+	delay := standbyDelay
+	if c.hasFailed {
+		delay = failoverStandbyDelay
+	}
+	go c.keepStandby(ctx, c.standby, delay)
+}
+
+func (c *Client) stopStandby() {
+	if k := c.standby; k != nil {
+		c.standby = nil
+		k.cancel()
+		if k.spare != nil && k.spare != c.connection {
+			k.spare.close(errProbeEnded)
+		}
+	}
+}
+
+// keepStandby runs without c.mutex until stopStandby.
+func (c *Client) keepStandby(ctx context.Context, k *standbyKeeper, delay time.Duration) {
+	for failureCount := 0; waitFor(ctx, addJitter(delay), nil); failureCount++ {
+		delay = min(standbyBackoffFactor*delay, maxStandbyDelay)
+		spare, err := c.dialStandby(ctx, k, failureCount)
+		if err != nil {
+			continue
+		}
+		for waitFor(ctx, standbyKeepaliveInterval, spare.ctx.Done()) && c.pingStandby(k, spare) {
+			delay, failureCount = failoverStandbyDelay, -1
+		}
+	}
+}
+
+func (c *Client) dialStandby(ctx context.Context, k *standbyKeeper, failureCount int) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	baseURL, query := c.chooseStandbyNode(k, failureCount)
+	if baseURL == "" {
+		return nil, errNoStandby
+	}
+	spare, err := c.dialNode(ctx, baseURL, query)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.unlock()
+	// If sites share a URL, DNS or anycast chooses among them.
+	if c.standby != k || !spare.hello.GetAcceptsStandby() || spare.hello.Site == k.primary.hello.Site {
+		go spare.stream.Close()
+		return nil, errNoStandby
+	}
+	k.spare = spare
+	spare.startReader()
+	spare.sendStandby(&protocol.Standby{Site: k.primary.hello.Site, Node: k.primary.hello.Node})
+	return spare, nil
+}
+
+// chooseStandbyNode returns an empty baseURL if there is no such node, or if this is no time to dial one.
+func (c *Client) chooseStandbyNode(k *standbyKeeper, failureCount int) (baseURL, query string) {
+	c.mutex.Lock()
+	defer c.unlock()
+	if !c.confirmStandbyNeed(k) || c.connection != k.primary || k.primary.wasRecentlyBusy() {
+		return "", ""
+	}
+	var sites []standby.Site
+	for _, site := range c.sites[:min(len(c.sites), maxCandidateSites)] {
+		sites = append(sites, standby.Site{FailureDomain: site.FailureDomain, IsUsable: len(site.URLs) > 0 && c.avoidedUntil[site.Name] < readClock()})
+	}
+	currentIndex := c.findSite(k.primary)
+	if currentIndex >= len(sites) {
+		return "", ""
+	}
+	index := standby.ChooseSite(sites, currentIndex, failureCount)
+	if index < 0 {
+		return "", ""
+	}
+	nodes := c.newCandidate(c.sites[index])
+	return nodes.takeURL(), c.buildQuery(false)
+}
+
+// confirmStandbyNeed stops k if the Client no longer needs it, and reports whether it still runs.
+func (c *Client) confirmStandbyNeed(k *standbyKeeper) bool {
+	if c.standby == k && !c.needsStandby() {
+		c.stopStandby()
+	}
+	return c.standby == k
+}
+
+// pingStandby reports whether spare is still the standby. It closes one that has not answered the previous ping.
+func (c *Client) pingStandby(k *standbyKeeper, spare *connection) bool {
+	c.mutex.Lock()
+	defer c.unlock()
+	if !c.confirmStandbyNeed(k) || spare.ctx.Err() != nil {
+		return false
+	}
+	if !spare.hasReceivedSincePing() {
+		spare.close(errSilent)
+		return false
+	}
+	spare.sendPing()
+	return true
+}
+
+func (c *connection) sendStandby(body *protocol.Standby) {
+	c.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_Standby{Standby: body}})
+}
+
+// handleStandbyMessage takes the messages of the spare connection. Any other than these says that its node is
+// busy or is closing the connection.
+func (c *Client) handleStandbyMessage(k *standbyKeeper, message *protocol.ServerMessage) {
+	switch body := message.Body.(type) {
+	case nil, *protocol.ServerMessage_Pong:
+	case *protocol.ServerMessage_StandbyWarning:
+		if body.StandbyWarning == protocol.StandbyWarning_STANDBY_WARNING_FAILED {
+			k.failedUntil = readClock() + suspicionLifetime
+		}
+		if conn := k.primary; c.connection == conn && describePrimary(conn) == standby.Answering {
+			conn.sendPing()
+			conn.timer.Reset(conn.rtt + pingRepeatDelay)
+		}
+		c.reviewStandby(k)
+	default:
+		k.spare.close(errProbeEnded)
+	}
+}
+
+func describePrimary(conn *connection) standby.Primary {
+	switch cause := context.Cause(conn.ctx); {
+	case GetErrorCode(cause) == protocol.CodeSiteIsolated:
+		return standby.Isolated
+	case cause != nil:
+		return standby.Lost
+	case conn.isBusy() || conn.isTransferring():
+		return standby.Excused
+	case conn.hasReceivedSincePing():
+		return standby.Answering
+	default:
+		return standby.Pinged
+	}
+}
+
+// reviewStandby adopts the spare connection if that is due, and reports whether it has.
+func (c *Client) reviewStandby(k *standbyKeeper) (isAdopted bool) {
+	if k == nil || c.standby != k || k.spare == nil || k.spare.ctx.Err() != nil {
+		return false
+	}
+	now, conn := readClock(), k.primary
+	delayMs, isDue := standby.ComputeTakeoverDelay(standby.Situation{
+		Primary: describePrimary(conn), HasFailureWarning: now < k.failedUntil, PingAgeMs: convertToMilliseconds(now - conn.pingedAt),
+		RTTMs: convertToMilliseconds(conn.rtt), QueueingDelayMs: convertToMilliseconds(conn.getQueueingDelay(now)),
+	})
+	if !isDue {
+		return false
+	}
+	if delayMs > 0 {
+		time.AfterFunc(convertMilliseconds(delayMs), func() {
+			c.mutex.Lock()
+			defer c.unlockAndDispatch()
+			c.reviewStandby(k)
+		})
+		return false
+	}
+	c.suspectSite(conn)
+	c.dropConnection(errSilent)
+	k.spare.sendStandby(&protocol.Standby{})
+	c.adoptConnection(k.spare, nil)
+	return true
+}

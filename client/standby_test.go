@@ -1,0 +1,99 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway"
+)
+
+// standbyFixture is a listener in Paris that has a standby in London, and would ping only after an hour.
+type standbyFixture struct {
+	*testCluster
+	client   *client.Client
+	session  *client.Session
+	connects <-chan string
+	// watches receives whether London watches Paris.
+	watches chan bool
+}
+
+func startStandby(t *testing.T) *standbyFixture {
+	t.Parallel()
+	f := &standbyFixture{watches: make(chan bool, 10)}
+	f.testCluster = startCluster(t, gateway.Config{SetNodeWatched: func(_, node string, isWatched bool) {
+		if node == "paris-1" {
+			f.watches <- isWatched
+		}
+	}}, "paris", "london")
+	f.client, f.connects = f.newClient(client.Config{KeepaliveInterval: time.Hour})
+	waitForSite(t, f.connects, "paris")
+	f.session = openSession(t, f.client, "notes", client.SessionOptions{})
+	require.True(t, receiveValue(t, f.watches))
+	return f
+}
+
+func (f *standbyFixture) countDials(site string) int {
+	node := f.nodes[site]
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	return len(node.connections)
+}
+
+func TestStandbyTakesOverWithoutAHandshake(t *testing.T) {
+	for name, injectFault := range map[string]func(*testing.T, *standbyFixture){
+		"pause": func(t *testing.T, f *standbyFixture) {
+			f.nodes["paris"].pauseOutput(t)
+			f.nodes["london"].WarnStandbys("paris", "paris-1", true)
+		},
+		"isolation": func(_ *testing.T, f *standbyFixture) {
+			f.nodes["paris"].health.Store(wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "no other site answers"))
+			f.nodes["paris"].healthChanges <- struct{}{}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startStandby(t)
+			dialCount := f.countDials("london")
+			injectFault(t, f)
+			require.Equal(t, "london", receiveValue(t, f.connects))
+			require.False(t, receiveValue(t, f.watches), "the connection is no standby any more")
+			require.Equal(t, "london", appendEdit(t, f.session, "x").EntrySite)
+			require.Equal(t, dialCount, f.countDials("london"))
+			sessions := f.ListSessions("notes")
+			require.Equal(t, "paris", sessions[len(sessions)-1].SuspectedSite)
+		})
+	}
+}
+
+func TestFalseWarningLeavesTheClientAtItsNode(t *testing.T) {
+	f := startStandby(t)
+	f.nodes["london"].WarnStandbys("paris", "paris-1", true)
+	time.Sleep(500 * time.Millisecond)
+	require.Equal(t, "paris", appendEdit(t, f.session, "x").EntrySite)
+}
+
+func TestStandbyEndsWithItsClient(t *testing.T) {
+	f := startStandby(t)
+	f.client.Close()
+	require.False(t, receiveValue(t, f.watches))
+}
+
+func TestWatchedNodeEndsAtAFailover(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, gateway.Config{}, "paris", "london")
+	c, connects := cluster.newClient(client.Config{})
+	waitForSite(t, connects, "paris")
+	baseURL, connected, err := c.WatchNode(newContext(t))
+	require.NoError(t, err)
+	require.Equal(t, cluster.nodes["paris"].URL, baseURL)
+	require.NoError(t, connected.Err())
+
+	cluster.nodes["paris"].setCrashed(true)
+	receiveValue(t, connected.Done())
+	baseURL, _, err = c.WatchNode(newContext(t))
+	require.NoError(t, err)
+	require.Equal(t, cluster.nodes["london"].URL, baseURL)
+}

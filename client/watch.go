@@ -1,0 +1,45 @@
+package client
+
+import "context"
+
+// WatchNode returns the client URL of the node that the Client uses, and a context that ends when the Client
+// leaves that node or ctx ends. A y-websocket or HTTP client that then connects again shares the Client's choice of
+// site and its failover. A Client with seeds first finds its nearest site, unless the seed is near.
+func (c *Client) WatchNode(ctx context.Context) (baseURL string, connected context.Context, err error) {
+	for {
+		c.mutex.Lock()
+		c.expediteReconnect()
+		c.unlock()
+		conn, err := c.waitForConnection(ctx)
+		if err != nil {
+			return "", nil, err
+		}
+		if connected = c.addNodeWatcher(ctx, conn); connected != nil {
+			return conn.baseURL, connected, nil
+		}
+		waitFor(ctx, requestPollInterval, conn.ctx.Done())
+		if ctx.Err() != nil {
+			return "", nil, ctx.Err()
+		}
+	}
+}
+
+// addNodeWatcher returns nil if conn has ended, or is likely to be replaced soon.
+func (c *Client) addNodeWatcher(ctx context.Context, conn *connection) context.Context {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.connection != conn || c.isAtDistantSeed() {
+		return nil
+	}
+	c.nodeWatcherCount++
+	c.startStandby()
+	connected, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(conn.ctx, cancel)
+	context.AfterFunc(connected, func() {
+		stop()
+		c.mutex.Lock()
+		defer c.unlock()
+		c.nodeWatcherCount--
+	})
+	return connected
+}

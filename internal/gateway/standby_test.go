@@ -1,0 +1,53 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/socket"
+)
+
+const standbyForParis = `standby {site: "paris" node: "paris-1"}`
+
+func startStandbyGateway(t *testing.T) *fixture {
+	t.Parallel()
+	return startGateway(t, gateway.Config{SetNodeWatched: func(string, string, bool) {}, Limits: socket.Limits{MaxConnections: 8}})
+}
+
+func (f *fixture) dialStandby() *testSocket {
+	s := f.dialSocket()
+	s.sendMessages(standbyForParis, `ping {nonce: 1}`)
+	require.NotNil(f.t, s.readMessage().GetPong())
+	return s
+}
+
+func TestStandbyGetsOnlyTheWarningsAboutItsNode(t *testing.T) {
+	f := startStandbyGateway(t)
+	s := f.dialStandby()
+	f.WarnStandbys("paris", "paris-2", false)
+	f.WarnStandbys("paris", "paris-1", true)
+	require.Equal(t, protocol.StandbyWarning_STANDBY_WARNING_FAILED, s.readMessage().GetStandbyWarning())
+}
+
+func TestStandbyKeepsNoOtherClientOut(t *testing.T) {
+	f := startStandbyGateway(t)
+	evicted := f.dialStandby()
+	for range 6 {
+		f.dialSocket()
+	}
+	refused := f.dialSocket()
+	require.Equal(t, protocol.CodeOverloaded, evicted.readMessage().GetGoAway().GetCode())
+	refused.sendMessages(standbyForParis)
+	require.Equal(t, protocol.CodeOverloaded, refused.readMessage().GetGoAway().GetCode())
+}
+
+func TestRepeatedOrIncompleteStandbyIsAViolation(t *testing.T) {
+	f := startStandbyGateway(t)
+	for s, message := range map[*testSocket]string{f.dialStandby(): standbyForParis, f.dialSocket(): `standby {site: "paris"}`} {
+		s.sendMessages(message)
+		require.Equal(t, protocol.CodeProtocolViolation, s.readMessage().GetGoAway().GetCode())
+	}
+}
