@@ -26,6 +26,8 @@ type ConnectionID uint64
 type Network interface {
 	// Dial starts to connect. Frames that are sent before the handshake ends are queued.
 	Dial(address string) ConnectionID
+	// DialAny is Dial for a name that may have the addresses of several nodes. It chooses one at random.
+	DialAny(address string) ConnectionID
 	// Send encodes frame before it returns, and returns the encoded size. A connection whose
 	// bounded queue overflows fails.
 	Send(connection ConnectionID, frame *wire.Frame) int

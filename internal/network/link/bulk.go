@@ -38,6 +38,8 @@ type bulkChannel struct {
 	// connection is the one on which this end sends, or nil. Every message in the peer's queues is for it.
 	connection  *connection
 	windowBytes int
+	// failedDialCount counts the connections that have ended before their handshake.
+	failedDialCount int
 }
 
 // ensureConnection returns the bulk connection, or nil without a control connection.
@@ -47,7 +49,12 @@ func (b *bulkChannel) ensureConnection() *connection {
 		return b.connection
 	}
 	// An older connection is not reused, because it has probably failed together with the last one.
-	b.connection = p.dialler.addConnection(cmp.Or(p.control.address, p.node.Address))
+	address := p.node.Address
+	if b.failedDialCount%2 == 1 {
+		// The control connection may have come through a seed address, which can lead to other nodes too.
+		address = cmp.Or(p.control.address, address)
+	}
+	b.connection = p.dialler.addConnection(address)
 	b.connection.startDial(helloTimeout)
 	b.connection.kind = kindBulk
 	// The hello must not wait for the transmission of a large first message.
@@ -66,7 +73,10 @@ func (b *bulkChannel) adoptConnection(c *connection) {
 	}
 }
 
-func (b *bulkChannel) handleConnectionLoss() {
+func (b *bulkChannel) handleConnectionLoss(wasEstablished bool) {
+	if !wasEstablished {
+		b.failedDialCount++
+	}
 	for class := range b.peer.queues {
 		b.peer.queues[class].discardMessages()
 	}

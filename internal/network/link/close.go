@@ -23,6 +23,7 @@ func (c *connection) closeConnection(cause error) {
 
 func (c *connection) unregisterConnection(cause error) {
 	m := c.manager
+	wasEstablished := c.isEstablished()
 	c.enterPhase(phaseClosed)
 	c.next.messages, c.setup.duplicateCheck = nil, nil
 	c.setup.helloTimer.Stop()
@@ -41,7 +42,7 @@ func (c *connection) unregisterConnection(cause error) {
 	case p.control:
 		p.control = nil
 	case p.bulk.connection:
-		p.bulk.handleConnectionLoss()
+		p.bulk.handleConnectionLoss(wasEstablished)
 	}
 	if c.isBulk() {
 		m.env.Admission.Release(admission.Control, c.sent.unacknowledgedBytes)

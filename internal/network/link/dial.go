@@ -59,7 +59,11 @@ func (c *connection) registerConnection(id host.ConnectionID, timeout time.Durat
 
 func (c *connection) startDial(timeout time.Duration) {
 	m := c.manager
-	c.registerConnection(m.env.Network.Dial(c.address), timeout)
+	dial := m.env.Network.Dial
+	if c.peer == nil {
+		dial = m.env.Network.DialAny
+	}
+	c.registerConnection(dial(c.address), timeout)
 	c.rank = uint64(c.id)
 	if c.peer != nil && m.env.Self.Name < c.peer.node.Name {
 		c.rank |= preferredRank

@@ -187,6 +187,8 @@ func (n *network) isBlocked(from, to *process) bool {
 	return n.blocked[[2]string{from.env.Self.Name, to.env.Self.Name}]
 }
 
+func (p *process) DialAny(address string) host.ConnectionID { return p.Dial(address) }
+
 func (p *process) Dial(address string) host.ConnectionID {
 	n := p.network
 	e := p.addEndpoint()

@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,6 +26,8 @@ import (
 	"github.com/bivane/fabric/internal/security/pki"
 )
 
+const severalHostsName, silentRoute, refusingRoute = "nodes.test", "silent", "refusing"
+
 // endpoint is a transport whose event loop is the test's goroutine.
 type endpoint struct {
 	*transport.Transport
@@ -35,6 +39,9 @@ type endpoint struct {
 	loopTime    atomic.Int64
 	events      []func()
 	hidesSocket bool
+	// hosts is what severalHostsName resolves to, and routes replaces the addresses that it has.
+	hosts  []string
+	routes map[string]string
 	// Each reading of the clock adds clockStep to elapsed.
 	clockStep, elapsed atomic.Int64
 
@@ -100,7 +107,20 @@ func startEndpoint(t testing.TB, directory, name string) *endpoint {
 		Listener: nonblocking.Listener{Listener: listener}, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
 		MaxInboundHandshakes: 2048, MaxConnections: maxConnections,
 		Now: func() time.Duration { return time.Second + time.Duration(e.elapsed.Add(e.clockStep.Load())) },
+		LookupHost: func(ctx context.Context, name string) ([]string, error) {
+			if name == severalHostsName {
+				return slices.Clone(e.hosts), nil
+			}
+			return net.DefaultResolver.LookupHost(ctx, name)
+		},
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			switch address = cmp.Or(e.routes[address], address); address {
+			case silentRoute:
+				<-ctx.Done()
+				return nil, ctx.Err()
+			case refusingRoute:
+				return nil, net.ErrClosed
+			}
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			if e.hidesSocket {
 				conn = struct{ net.Conn }{conn}

@@ -34,6 +34,9 @@ func (b *boot) Dial(address string) host.ConnectionID {
 	return dialler.id
 }
 
+// DialAny implements host.Network. SetLoadBalancer gives an address several nodes.
+func (b *boot) DialAny(address string) host.ConnectionID { return b.Dial(address) }
+
 // Send implements host.Network.
 func (b *boot) Send(connection host.ConnectionID, frame *wire.Frame) int {
 	data, err := frame.MarshalVT()
