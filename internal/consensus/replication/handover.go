@@ -26,6 +26,19 @@ func (r *Replica) HandOver(successorID uint64) {
 	r.sender.sendMessage(&raft.Message{Type: raftpb.MsgTimeoutNow, To: successorID, Term: r.Term()})
 }
 
+// shouldHandOver also holds for an avoided node that the quorum needs, if its successor is healthy and current. Such a
+// node still campaigns, because that successor may lack committed entries after a restart.
+func (r *Replica) shouldHandOver() bool {
+	if r.election.shouldAvoidOwnership() {
+		return true
+	}
+	if !r.engine.links.Self().IsAvoided() {
+		return false
+	}
+	successor := r.endpoints.findByID(r.chooseSuccessor())
+	return successor != nil && successor.canKeepOwnership() && !successor.peer.IsStopping() && r.MemberStatus(successor.replicaID).IsCurrent
+}
+
 // tryHandOver gives up the ownership, unless the only successor that would keep it is still catching up. A stopping node
 // chooses no successor that is stopping too, which would return the ownership.
 func (r *Replica) tryHandOver() bool {

@@ -106,7 +106,7 @@ func (l *leadership) flushBatches() {
 	}
 	l.hasChanged = false
 	r.engine.lag.watchTransfers(r)
-	if !r.election.shouldAvoidOwnership() || !r.tryHandOver() {
+	if !r.shouldHandOver() || !r.tryHandOver() {
 		r.engine.handler.HandleOwnerChange(r)
 	}
 }

@@ -67,7 +67,7 @@ func (p *Peer) IsAvailable() bool { return p.monitor.IsAvailable() }
 // IsAvoided reports that the peer has published a fault for which other nodes take its requests and its ownerships.
 func (p *Peer) IsAvoided() bool { return p.isAvoided }
 
-// SetAvoided takes the result of overlay.Health.CanServe.
+// SetAvoided takes what the overlay concludes from the health of the peer.
 func (p *Peer) SetAvoided(isAvoided bool) {
 	if isAvoided == p.isAvoided {
 		return

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
 )
 
 // Health is the state that says what a node can do. Each node determines its own, and publishes it in its
@@ -89,4 +90,11 @@ func (o *Overlay) GetHealth(node *wire.Node) Health {
 		}
 	}
 	return Health{}
+}
+
+// attachPeer gives the packages that know only links the health of node. An isolation counts only for the other nodes
+// of its site, which still reach it. Elsewhere a real one causes a suspicion, and congestion must cause no failover (I10).
+func (o *Overlay) attachPeer(node *Node, peer *link.Peer) {
+	node.peer = peer
+	peer.SetAvoided(node.IsBypassed || !node.CanServe() && node.Node.Site == o.local.name && !peer.IsSelf())
 }

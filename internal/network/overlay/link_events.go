@@ -62,7 +62,7 @@ func (o *Overlay) HandleHealthChange(peer *link.Peer) {
 		return
 	}
 	if node := site.FindNode(peer.Node().Name); node != nil {
-		node.attachPeer(peer)
+		o.attachPeer(node, peer)
 	}
 	if peer.IsSuspected() && site != o.local && !o.links.ShouldDeferDials() {
 		o.upkeep.probeSite(site, peer)

@@ -63,7 +63,7 @@ func (o *Overlay) getPeer(node *Node) *link.Peer {
 		return nil
 	}
 	if node.peer == nil {
-		node.attachPeer(o.links.GetPeer(node.Node))
+		o.attachPeer(node, o.links.GetPeer(node.Node))
 		// The descriptor may be newer than the cluster state, which arrives only over links that work.
 		node.peer.NoteAddress(node.Node.Address)
 	}

@@ -28,12 +28,6 @@ func (n *Node) isSuspected() bool { return n.peer != nil && n.peer.IsSuspected()
 
 func (n *Node) isServing() bool { return !n.isSuspected() && n.CanServe() }
 
-// attachPeer gives the packages that know only links the node's health.
-func (n *Node) attachPeer(peer *link.Peer) {
-	n.peer = peer
-	peer.SetAvoided(!n.CanServe())
-}
-
 func (n *Node) isConnected() bool { return n.peer != nil && n.peer.IsConnected() && !n.isSuspected() }
 
 func (n *Node) isStopping() bool { return n.peer != nil && n.peer.IsStopping() }

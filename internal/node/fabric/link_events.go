@@ -112,7 +112,7 @@ func (w wiring) HandleReset(peer *link.Peer) {
 // HandleHealthChange implements link.Handler.
 func (w wiring) HandleHealthChange(peer *link.Peer) {
 	w.overlay.HandleHealthChange(peer)
-	w.placer.Impairments.HandleHealthChange()
+	w.placer.Impairments.HandleHealthChange(peer)
 	w.router.HandleHealthChange(peer)
 	w.standbys.HandleHealthChange(peer)
 	// Being overdue is frequent and cheap to report, and concerns none of the packages below.

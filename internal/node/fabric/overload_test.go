@@ -293,6 +293,18 @@ func BenchmarkColdOpensUnderCongestion(b *testing.B) {
 	b.ReportMetric(float64(failoverCount), "failovers")
 }
 
+// At the start of the congestion, every node takes itself for isolated.
+func TestCongestionCausesFewFailovers(t *testing.T) {
+	t.Parallel()
+	w := startCongestedSites(t, openConcurrency, 100)
+	require.Equal(t, openConcurrency, runOpens(w, openConcurrency, openConcurrency, true))
+	var failoverCount uint64
+	for _, node := range w.Nodes() {
+		failoverCount += getFabric(node).Statistics().Failovers
+	}
+	require.Less(t, int(failoverCount), openConcurrency/20)
+}
+
 func TestColdOpensFinishOnVerySlowUplinks(t *testing.T) {
 	t.Parallel()
 	var symptom error

@@ -1,6 +1,7 @@
 package impairment_test
 
 import (
+	"flag"
 	"fmt"
 	"io"
 	"slices"
@@ -28,6 +29,8 @@ const (
 	reactionTime  = 5 * time.Second
 )
 
+var seed = flag.Uint64("seed", 1, "seed of the simulated clusters")
+
 // cluster has documents whose editor and viewer are at the first node of the first site.
 type cluster struct {
 	*testbed.Cluster
@@ -53,7 +56,7 @@ func startCluster(t *testing.T) *cluster {
 		config.InitialShards = append(config.InitialShards, location.HomeShardIndex(location.DocumentKey(getDocumentID(index))))
 	}
 	c.Cluster = testbed.New(testbed.Config{
-		World: world.Config{Seed: 1, Jitter: 0.05, Log: getLog(t)}, Sites: testbed.NewSites(siteCount), NewProgram: testbed.NewFabricFactory(config),
+		World: world.Config{Seed: *seed, Jitter: 0.05, Log: getLog(t)}, Sites: testbed.NewSites(siteCount), NewProgram: testbed.NewFabricFactory(config),
 		SiteRTT:  func(int, int) time.Duration { return siteRTT },
 		ExtraRTT: func(from, to *world.Node) time.Duration { return (c.linkDelays[from] - c.linkDelays[to]).Abs() },
 	})
@@ -90,6 +93,18 @@ func (c *cluster) countOwned(node *world.Node) (count int) {
 		}
 	}
 	return count
+}
+
+// listFollowers returns those of one document of owner.
+func (c *cluster) listFollowers(owner *world.Node) (followers []*world.Node) {
+	index := 0
+	for c.owners[location.DocumentKey(getDocumentID(index))] != owner.Self.Name {
+		index++
+	}
+	for _, member := range location.RankMembers(c.Submit(owner, getDocumentID(index), wire.NewLocateRequest()).Location.Record)[1:] {
+		followers = append(followers, c.FindNode(member.Node.Address))
+	}
+	return followers
 }
 
 func (c *cluster) recordError(failure *wire.Error) {

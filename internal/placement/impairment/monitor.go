@@ -20,12 +20,15 @@ import (
 )
 
 const (
-	// Rounds run only while there is a sign of a fault. They are half as frequent once an impairment has been
-	// published for windowDuration.
-	roundInterval  = 250 * time.Millisecond
-	windowDuration = windowRoundCount * roundInterval
-	// quietPeriod follows rounds that have found nothing, so that one slow peer causes few.
-	quietPeriod = 3 * roundInterval
+	// Rounds run only while there is a sign of a fault. Once an impairment has been published for windowDuration,
+	// they last about settledInterval, with a jitter so that they miss no periodic fault.
+	roundInterval   = 250 * time.Millisecond
+	settledInterval = time.Second
+	windowDuration  = windowRoundCount * roundInterval
+	// A delay starts rounds for signFactor times its length, up to maxSignDuration. quietPeriod follows if they find nothing.
+	signFactor      = 16
+	maxSignDuration = time.Second
+	quietPeriod     = 3 * roundInterval
 	// A node asks its siblings once suspiciousRoundCount recent rounds have shown a delay. It tells them that it is
 	// healthy if fewer have, after healthyRoundCount conclusive rounds in a row without one.
 	suspiciousRoundCount = 2
@@ -64,13 +67,14 @@ type Monitor struct {
 	measuresUntil time.Duration
 	// No delay starts the rounds again before quietUntil.
 	quietUntil time.Duration
+	// lateSite is that of the last late round trip.
+	lateSite          string
+	lateSiteExpiresAt time.Duration
 
 	uplink, sync symptom
 	hold         hold
 	// normalRoundCount counts the last conclusive rounds in a row that showed no symptom.
 	normalRoundCount int
-	// silentRoundCount counts the last rounds in a row that were not conclusive.
-	silentRoundCount int
 	// maxSyncDuration is the longest that the present round has seen.
 	maxSyncDuration time.Duration
 	// hasStalled is set from a stall of the disk until a round has compared it with the witnesses.
@@ -101,18 +105,32 @@ func (m *Monitor) HandleRoundTrip(peer *link.Peer, sample, excess time.Duration)
 		m.measureFor(sample + healthyRoundCount*roundInterval)
 	}
 	syncDuration := m.GetSyncDuration()
-	if peer.IsBusy() {
+	if excess > 0 && (peer.IsBusy() || !m.recordLateSite(peer.Node().Site)) {
 		excess = 0
 	}
 	if excess = max(excess, syncDuration-minSyncDelay); excess > 0 && m.env.Clock.Now() >= m.quietUntil && excess > m.getMargin() {
-		m.measureFor(0)
+		// A fault that flaps shows at its end, so one round would often miss it.
+		m.measureFor(min(signFactor*excess, maxSignDuration))
 	}
 	m.maxSyncDuration = max(m.maxSyncDuration, syncDuration)
 }
 
-// HandleHealthChange notes that the health of a peer, or of this node, has changed.
-func (m *Monitor) HandleHealthChange() {
+// recordLateSite reports whether another site than name has recently answered late too. One slow peer is no sign of a fault here.
+func (m *Monitor) recordLateSite(name string) bool {
+	now := m.env.Clock.Now()
+	isSecond := name != m.lateSite && now < m.lateSiteExpiresAt
+	m.lateSite, m.lateSiteExpiresAt = name, now+windowDuration
+	return isSecond
+}
+
+// HandleHealthChange notes that the health of peer, which may be this node, has changed.
+func (m *Monitor) HandleHealthChange(peer *link.Peer) {
 	now, isIsolated := m.env.Clock.Now(), m.links.IsIsolated()
+	if site := peer.Node().Site; site != m.env.Self.Site && peer.IsOverdue() && !peer.IsSuspected() && !peer.IsUnderLoad() &&
+		m.recordLateSite(site) && now >= m.quietUntil {
+		m.measureFor(maxSignDuration)
+	}
+	m.witnesses.recordHealth(peer)
 	switch {
 	case isIsolated == m.isIsolated:
 	case isIsolated && now < m.flapDeadline, !isIsolated && m.overlay.LocalNode().Impairment.IsUnstable:
@@ -201,11 +219,11 @@ func (m *Monitor) startRound() {
 	now, own := m.env.Clock.Now(), m.overlay.LocalNode().Health
 	interval := roundInterval
 	if own.Impairment != (overlay.Impairment{}) && now-m.impairedAt > windowDuration {
-		interval *= 2
+		interval = m.env.DrawBackoff(settledInterval, settledInterval, 0, 2)
 	}
 	m.timer.Reset(interval)
-	m.witnesses.clearRoundTrips()
 	m.maxSyncDuration = 0
+	defer m.witnesses.clearRoundTrips()
 	if m.env.Admission.GetDelay(admission.Edit) >= timeouts.BusyDelay && !m.links.MayBeIsolated() {
 		return // The checks would only add to the load (I10).
 	}
@@ -213,7 +231,7 @@ func (m *Monitor) startRound() {
 	if isSyncSlow || m.sync.delay > 0 || m.sync.countRounds() > 0 || now < max(m.unstableUntil, m.measuresUntil) {
 		m.startSync()
 	}
-	m.witnesses.sendChecks(&wire.HealthCheck{MeasuresSync: isSyncSlow})
+	m.witnesses.sendChecks(&wire.HealthCheck{MeasuresSync: isSyncSlow || m.sync.countRounds() > 0})
 	m.siblings.sendChecks(m.hasSymptoms() && !own.IsBypassed)
 }
 
@@ -230,6 +248,7 @@ func (m *Monitor) finishRound() {
 	if !own.IsBypassed && m.uplink.delay > 0 && m.uplink.countRounds() == windowRoundCount && now-m.uplink.publishedAt >= permanentPeriod {
 		m.uplink, m.adaptedAt = symptom{}, now+adaptationPeriod
 	}
+	normalDuration := now - m.witnesses.delayedAt
 	uplinkDelay, isConclusive := m.witnesses.computeUplinkDelay(m.siblings.getUsualRTT, m.getMargin())
 	if now < m.adaptedAt {
 		uplinkDelay = 0
@@ -240,10 +259,9 @@ func (m *Monitor) finishRound() {
 	} else if isConclusive {
 		m.normalRoundCount++
 	}
-	// A long delay has also caused the silence of the rounds before its answers.
-	m.uplink.reviseRounds(min(m.silentRoundCount, int(uplinkDelay/roundInterval), maxRevisedRoundCount), uplinkDelay)
-	if m.silentRoundCount++; isConclusive {
-		m.silentRoundCount = 0
+	if uplinkDelay <= normalDuration {
+		// A long delay that is new has also caused the silence of the rounds before its answers.
+		m.uplink.reviseRounds(min(int(uplinkDelay/roundInterval), maxRevisedRoundCount), uplinkDelay)
 	}
 	if m.uplink.recordRound(uplinkDelay, now, &m.hold) {
 		m.confirmedAt = now
@@ -259,7 +277,7 @@ func (m *Monitor) finishRound() {
 		m.hasSymptoms() || now < max(m.measuresUntil, m.adaptedAt) {
 		m.startRound()
 	} else {
-		m.normalRoundCount, m.silentRoundCount, m.quietUntil = 0, 0, now+quietPeriod
+		m.normalRoundCount, m.quietUntil = 0, now+quietPeriod
 	}
 }
 

@@ -2,6 +2,7 @@ package impairment_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -110,13 +111,60 @@ func TestBusyNodeKeepsItsRangeAndItsDocuments(t *testing.T) {
 
 func TestNodeThatLosesTheLinksToItsFollowersIsBypassed(t *testing.T) {
 	c := startCluster(t)
-	faulty, spared := c.Nodes()[1], c.Nodes()[len(c.Nodes())-1].Self.Site
+	faulty := c.Nodes()[1]
+	followers := c.listFollowers(faulty)
 	isCut := func(node, peer *world.Node) bool {
-		return node == faulty && peer.Self.Site != faulty.Self.Site && peer.Self.Site != spared
+		return node == faulty && slices.ContainsFunc(followers, func(follower *world.Node) bool { return follower.Self.Site == peer.Self.Site })
 	}
 	c.Block(func(from, to *world.Node) bool { return isCut(from, to) || isCut(to, from) })
 	c.RunFor(reactionTime)
 	require.Equal(t, []string{faulty.Self.Name}, c.listFaultyNodes())
 	require.Less(t, c.measureLatency(time.Minute), 2*normalLatency)
 	require.Equal(t, []string{faulty.Self.Name}, c.listFaultyNodes())
+}
+
+func TestFlappingNodeStaysBypassedBeyondItsHoldPeriod(t *testing.T) {
+	for _, name := range []string{"no outbound WAN", "links slow by 0.4s", "disk slow by 0.4s"} {
+		for _, halfPeriod := range []time.Duration{600 * time.Millisecond, time.Second, 8 * time.Second} {
+			t.Run(fmt.Sprint(name, "/", halfPeriod), func(t *testing.T) {
+				c := startCluster(t)
+				faulty := c.Nodes()[1]
+				c.startFault(faults[name], []*world.Node{faulty}, halfPeriod)
+				c.RunFor(2*halfPeriod + reactionTime)
+				require.False(t, c.RunUntil(time.Minute, func() bool { return !getHealth(faulty).IsBypassed }))
+			})
+		}
+	}
+}
+
+func TestSlowOwnerHandsOverAlthoughAFollowerIsBypassedToo(t *testing.T) {
+	c := startCluster(t)
+	faulty := c.Nodes()[1]
+	follower := c.listFollowers(faulty)[0]
+	// The disk's first stall makes the follower unstable, which is no reason to replace it.
+	follower.Disk.SetHung(true)
+	c.RunFor(time.Second)
+	follower.Disk.SetHung(false)
+	c.RunFor(2 * time.Second)
+	require.True(t, getHealth(follower).IsBypassed)
+
+	c.startFault(faults["links slow by 60ms"], []*world.Node{faulty}, 0)
+	c.RunFor(reactionTime)
+	require.Zero(t, c.countOwned(faulty))
+	require.Less(t, c.measureLatency(5*time.Second), 2*normalLatency)
+}
+
+func TestSingleOutageLeavesNoImpairment(t *testing.T) {
+	for _, nodeCount := range []int{1, nodesPerSite} {
+		for _, duration := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1300 * time.Millisecond, 2500 * time.Millisecond, 6 * time.Second} {
+			t.Run(fmt.Sprint(nodeCount, "/", duration), func(t *testing.T) {
+				c := startCluster(t)
+				stopFault := c.startFault(faults["no WAN"], c.Nodes()[:nodeCount], 0)
+				c.RunFor(duration)
+				stopFault()
+				c.RunFor(reactionTime)
+				require.Empty(t, c.listNodes(func(health overlay.Health) bool { return health != overlay.Health{} }))
+			})
+		}
+	}
 }

@@ -1,7 +1,7 @@
 package impairment
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +18,10 @@ const (
 	checkTimeout    = 5 * time.Second
 	// maxPendingCheckCount bounds what the checks add to the queue of a congested link.
 	maxPendingCheckCount = 4
+	// A link that drops packets stalls each connection until its own retransmission, so their late answers do not coincide.
+	// A round trip that is minStall longer than two usual ones therefore counts in one round of the next stallLifetime.
+	minStall      = 100 * time.Millisecond
+	stallLifetime = 6 * roundInterval
 	// answerLifetime is how long a measurement in an answer counts.
 	answerLifetime = 4 * roundInterval
 )
@@ -25,8 +29,14 @@ const (
 // witness is the nearest site of another failure domain, which this node compares itself with.
 type witness struct {
 	site *overlay.Site
-	// maxRTT is the longest round trip of the present round, or 0 without one.
-	maxRTT time.Duration
+	// minRTT and maxRTT bound the sampleCount round trips of the present round, and are 0 without one.
+	minRTT, maxRTT time.Duration
+	sampleCount    int
+	// stall is the delay of the last round trip that exceeded minStall.
+	stall, stallExpiresAt time.Duration
+	// silentPeer is a node of site that has not answered since silentSince, or nil.
+	silentPeer  *link.Peer
+	silentSince time.Duration
 	// syncDurations are from the last two answers, of which the newer arrived at answeredAt.
 	syncDurations [2]time.Duration
 	answeredAt    time.Duration
@@ -38,12 +48,15 @@ type witnessSet struct {
 	env       *host.Environment
 	overlay   *overlay.Overlay
 	witnesses []*witness
+	// delayedAt is the end of the last round with a delay. A round trip that began earlier may belong to the same outage,
+	// and counts only if the others of its witness are late too.
+	delayedAt time.Duration
 }
 
 func (s *witnessSet) listSites() (sites []*overlay.Site) {
 	domains := []string{s.env.Self.FailureDomain}
 	for _, site := range s.overlay.NearestSites() {
-		if len(sites) < witnessCount && site.IsLive() && !slices.Contains(domains, site.FailureDomain()) {
+		if len(sites) < witnessCount && (site.IsLive() || s.findWitness(site.Name()).isStalled(s.env.Clock.Now())) && !slices.Contains(domains, site.FailureDomain()) {
 			sites, domains = append(sites, site), append(domains, site.FailureDomain())
 		}
 	}
@@ -59,7 +72,7 @@ func (s *witnessSet) findWitness(siteName string) *witness {
 
 func (s *witnessSet) clearRoundTrips() {
 	for _, w := range s.witnesses {
-		w.maxRTT = 0
+		w.minRTT, w.maxRTT, w.sampleCount = 0, 0, 0
 	}
 }
 
@@ -72,7 +85,9 @@ func (s *witnessSet) sendChecks(check *wire.HealthCheck) {
 			w = &witness{}
 		}
 		w.site, current = site, append(current, w)
-		if w.pendingCount < maxPendingCheckCount {
+		// Checks would add to the queue of a congested link, whose own traffic provides the samples.
+		hasTraffic := w.sampleCount > 1 && !check.MeasuresSync
+		if w.pendingCount < maxPendingCheckCount && !hasTraffic && site.IsLive() {
 			s.sendCheck(w, check)
 		}
 	}
@@ -93,7 +108,6 @@ func (s *witnessSet) sendCheck(w *witness, check *wire.HealthCheck) {
 		}
 		w.syncDurations, w.answeredAt = [2]time.Duration{syncDuration, w.syncDurations[0]}, s.env.Clock.Now()
 	})
-	peer.Probe()
 }
 
 func newCheckMessage(check *wire.HealthCheck) *wire.Message {
@@ -106,28 +120,62 @@ func (s *witnessSet) recordRoundTrip(peer *link.Peer, rtt time.Duration) {
 		if peer.IsBusy() {
 			rtt = time.Microsecond
 		}
-		w.maxRTT = max(w.maxRTT, rtt)
+		w.minRTT, w.maxRTT, w.sampleCount = min(cmp.Or(w.minRTT, rtt), rtt), max(w.maxRTT, rtt), w.sampleCount+1
 	}
+}
+
+// recordHealth counts a silence that has ended as a round trip. The acknowledgement that ends it is that of the newest frame,
+// so its RTT sample can be short.
+func (s *witnessSet) recordHealth(peer *link.Peer) {
+	w, now := s.findWitness(peer.Node().Site), s.env.Clock.Now()
+	switch {
+	case w == nil:
+	case peer.IsOverdue() && !w.isStalled(now):
+		w.silentPeer, w.silentSince = peer, now-peer.SilenceDuration()
+	case !peer.IsOverdue() && w.silentPeer == peer && w.isStalled(now):
+		w.silentPeer = nil
+		s.recordRoundTrip(peer, now-w.silentSince)
+	}
+}
+
+// isStalled reports a silence that is too short yet for a failure of the witness. It accepts a nil witness.
+func (w *witness) isStalled(now time.Duration) bool {
+	return w != nil && w.silentPeer != nil && now-w.silentSince < 2*stallLifetime
 }
 
 // computeUplinkDelay returns the delay that the round trips of the present round have in common, if that exceeds
 // margin and the usual jitter. isConclusive is false if too few witnesses have answered.
 func (s *witnessSet) computeUplinkDelay(getUsualRTT func(*overlay.Site) time.Duration, margin time.Duration) (delay time.Duration, isConclusive bool) {
-	delay, lateCount := math.MaxInt64, 0
+	now := s.env.Clock.Now()
+	var delays, stalls []time.Duration
 	for _, w := range s.witnesses {
-		if w.maxRTT == 0 {
-			continue
+		rtt, usualRTT := w.maxRTT, getUsualRTT(w.site)
+		if rtt > roundInterval && now-rtt < s.delayedAt {
+			rtt = w.minRTT
+		} else if rtt-margin > 2*usualRTT+minStall {
+			w.stall, w.stallExpiresAt = rtt-usualRTT, now+stallLifetime
 		}
-		usualRTT := getUsualRTT(w.site)
-		if !overlay.IsLate(w.maxRTT-margin, usualRTT) {
-			return 0, true
+		if overlay.IsLate(rtt-margin, usualRTT) {
+			delays = append(delays, rtt-usualRTT)
+		} else if rtt > 0 {
+			delays = append(delays, 0)
 		}
-		delay, lateCount = min(delay, w.maxRTT-usualRTT), lateCount+1
+		if now < w.stallExpiresAt {
+			stalls = append(stalls, w.stall)
+		} else if rtt > 0 {
+			stalls = append(stalls, 0)
+		}
 	}
-	if lateCount < minWitnessCount {
-		return 0, false
+	for _, measured := range [][]time.Duration{delays, stalls} {
+		if len(measured) >= minWitnessCount && slices.Min(measured) > 0 {
+			for _, w := range s.witnesses {
+				w.stallExpiresAt = 0
+			}
+			s.delayedAt = now
+			return slices.Min(measured), true
+		}
 	}
-	return delay, true
+	return 0, slices.Contains(delays, 0)
 }
 
 // getSyncDuration returns that of the slowest witness without a slow disk, or false if too few have answered.

@@ -162,5 +162,5 @@ func (m *Manager) findRouterPeer(key string) *link.Peer {
 
 // hasRouterFailedAlone reports whether a node that can serve has taken key from router.
 func (m *Manager) hasRouterFailedAlone(key string, router *link.Peer) bool {
-	return router.IsAvoided() && !m.findRouterPeer(key).IsAvoided()
+	return !m.overlay.GetHealth(router.Node()).CanServe() && m.overlay.GetHealth(m.findRouterPeer(key).Node()).CanServe()
 }
