@@ -33,6 +33,8 @@ const (
 	maxRelayRetryDelay = 2 * time.Second
 	// emptyChunkBytes is what the throttle charges for the first chunk of such a retry.
 	emptyChunkBytes = 1 << 10
+	// A state of up to minContinuedBytes costs less than asking what the member has retained of it.
+	minContinuedBytes = 2 << 10
 	// keepaliveInterval keeps a transfer from expiring at its receiver, however long a chunk takes.
 	keepaliveInterval = importLifetime / 4
 )
@@ -118,7 +120,8 @@ func (m *Migrator) UpdateTransfers(replica *replication.Replica) {
 			// The target is the first member, so its followers have no transfer yet.
 			started.priority, started.relay = own.plan.Priority, own.planRelay(replica, member)
 		}
-		started.mayHaveCopy = started.relay == nil && location.IsCopyHolder(configuration, member.Node.Name)
+		started.mayHaveCopy = started.relay == nil && location.IsCopyHolder(configuration, member.Node.Name) &&
+			replica.StateMachine().SizeBytes() > minContinuedBytes
 		started.keepalive = m.env.Clock.AfterFunc(keepaliveInterval, started.sendKeepalive)
 		m.outbound[replica] = append(m.outbound[replica], started)
 		started.queueChunk()
@@ -176,7 +179,7 @@ func (s *sender) queueChunk() {
 		sizeBytes, isLive = s.window[len(s.calls)].SizeVT(), s.window[len(s.calls)].IsLive
 	} else if s.export == nil && s.relayRefusalCount > 0 {
 		sizeBytes = emptyChunkBytes
-	} else if s.export == nil {
+	} else if s.export == nil || s.hasEmptyFirstChunk() && s.ackedCount == 1 && len(s.window) == 0 {
 		sizeBytes = int(min(s.replica.StateMachine().SizeBytes(), chunkBytes))
 	}
 	retry := func() {

@@ -9,6 +9,9 @@ type Transport interface {
 	IsLarge(sizeBytes int) bool
 	// IsSaturated reports whether an append of sizeBytes to the member replicaID must wait.
 	IsSaturated(replicaID uint64, sizeBytes int) bool
+	// IsBackground reports whether no client waits for the group. The followers then learn of each commit only with the
+	// next entry or the close, which saves each of them a message and a write.
+	IsBackground() bool
 }
 
 func (l *Leader) broadcastAppend(allowsEmpty bool) {

@@ -14,23 +14,12 @@ import (
 // A configuration takes effect when it is applied, so replicas may disagree on it. Their quorums still
 // intersect, because only one change is under way at a time and consecutive configurations share a half.
 func (l *Leader) ProposeConfiguration(next *wire.Configuration) {
-	l.announcedIndex, l.isQuiet = l.core.log.last.Index+1, false
-	l.appendConfiguration(next)
-}
-
-// ProposeQuietly is ProposeConfiguration for a step of a move whose commit the followers learn only with the next entry.
-// That saves each of them a message and a write, and delays the next owner if this one fails in between.
-func (l *Leader) ProposeQuietly(next *wire.Configuration) {
-	l.isQuiet = true
-	l.appendConfiguration(next)
-}
-
-func (l *Leader) appendConfiguration(next *wire.Configuration) {
 	c := l.core
 	c.assert(c.log.applied.Index >= l.firstIndex && !slices.ContainsFunc(c.log.unapplied, (*wire.Entry).GetIsConfiguration),
 		"the configuration changes one step at a time")
 	c.assert(isSafeTransition(c.getConfiguration(), next), "voters change only through a joint configuration")
 	next.Term, next.Index = c.state.Term, c.log.last.Index+1
+	l.announcedIndex = next.Index
 	record := &wire.Record{Epoch: c.state.Term, OwnerId: c.state.ReplicaId, Configuration: next}
 	l.appendEntry(&wire.Entry{IsConfiguration: true, Data: disk.Encode(record)})
 }

@@ -51,6 +51,8 @@ func (*fixture) IsLarge(sizeBytes int) bool { return sizeBytes >= MaxMessageByte
 
 func (f *fixture) IsSaturated(uint64, int) bool { return f.isSaturated }
 
+func (*fixture) IsBackground() bool { return false }
+
 // finishStep plays a caller whose disk syncs at once, and returns the messages to send.
 func (f *fixture) finishStep() (messages []Message) {
 	for _, entry := range f.outbox.Entries {

@@ -13,8 +13,6 @@ type Leader struct {
 	progressList
 	// isMoving is set if the applied configuration is part of a move.
 	isMoving bool
-	// isQuiet is set if the last configuration came from ProposeQuietly.
-	isQuiet bool
 	// firstIndex is that of the first entry of the term, or of the last one before ResumeTerm.
 	firstIndex uint64
 	// announcedIndex is the last entry whose commit followers must learn of at once.
@@ -134,7 +132,7 @@ func (l *Leader) handleAcknowledgement(sender *Progress, index uint64) {
 		if l.AnnouncesCommits() {
 			l.broadcastAppend(true)
 		}
-	} else if flow.CanBumpCommit(c.state.Commit) && (index <= l.announcedIndex || l.AnnouncesCommits()) {
+	} else if flow.CanBumpCommit(c.state.Commit) && (index <= l.announcedIndex && !c.transport.IsBackground() || l.AnnouncesCommits()) {
 		// The sender could not use the announcement of this commit, or was not sent one.
 		l.sendAppend(sender, true)
 	}
@@ -163,5 +161,5 @@ func (l *Leader) AnnounceCommit() { l.announcedIndex = l.core.log.last.Index }
 // AnnouncesCommits reports whether followers must learn of a commit at once, as they must of a new owner
 // or configuration. Otherwise the next append carries the commit index, which halves the messages of an edit.
 func (l *Leader) AnnouncesCommits() bool {
-	return l.core.log.applied.Index < l.announcedIndex || l.isMoving && !l.isQuiet
+	return (l.core.log.applied.Index < l.announcedIndex || l.isMoving) && !l.core.transport.IsBackground()
 }

@@ -33,11 +33,13 @@ type Log struct {
 	// storage supplies the entries in (truncated, applied], and unapplied holds those in (applied, last].
 	truncated, applied, last Position
 	unapplied                []*wire.Entry
+	// The entries in [termStartIndex, applied] are known to have one term.
+	termStartIndex uint64
 }
 
 // NewLog returns the log in which the entries of unapplied follow the position applied.
 func NewLog(storage Storage, truncated, applied Position, unapplied []*wire.Entry) Log {
-	log := Log{storage: storage, truncated: truncated, applied: applied, last: applied, unapplied: unapplied}
+	log := Log{storage: storage, truncated: truncated, applied: applied, last: applied, unapplied: unapplied, termStartIndex: applied.Index}
 	if len(unapplied) > 0 {
 		log.last = getPosition(unapplied[len(unapplied)-1])
 	}
@@ -86,6 +88,9 @@ func (l *Log) takeNextUnapplied() *wire.Entry {
 		l.unapplied = slices.Delete(l.unapplied, 0, 1)
 	} else {
 		l.unapplied[0], l.unapplied = nil, l.unapplied[1:]
+	}
+	if entry.Term != l.applied.Term {
+		l.termStartIndex = entry.Index
 	}
 	l.applied = getPosition(entry)
 	return entry
@@ -145,7 +150,7 @@ func (l *Log) readTerm(index uint64) (term uint64, isReadable bool) {
 	switch {
 	case index > l.applied.Index:
 		return l.unapplied[index-l.applied.Index-1].Term, true
-	case index == l.applied.Index:
+	case index >= l.termStartIndex:
 		return l.applied.Term, true
 	case index == l.truncated.Index:
 		return l.truncated.Term, true

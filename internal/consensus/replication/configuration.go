@@ -21,11 +21,7 @@ func (r *Replica) ProposeConfiguration(edit func(*wire.Configuration), done func
 	if done == nil {
 		done = func(bool) {}
 	}
-	if r.isBackground && location.IsMoving(next) {
-		r.leadership.leader.ProposeQuietly(next)
-	} else {
-		r.leadership.leader.ProposeConfiguration(next)
-	}
+	r.leadership.leader.ProposeConfiguration(next)
 	r.leadership.configurationDone, r.leadership.configurationIndex = done, next.Index
 	r.drainOutbox()
 }

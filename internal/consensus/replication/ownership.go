@@ -2,8 +2,10 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -109,6 +111,19 @@ func (l *leadership) flushBatches() {
 	if !r.shouldHandOver() || !r.tryHandOver() {
 		r.engine.handler.HandleOwnerChange(r)
 	}
+	if l.isCurrent() && l.hasFinishedInBackground() && r.prepareClose() {
+		r.closeIdle()
+	}
+}
+
+// hasFinishedInBackground reports whether a move that no client has waited for is complete, published, and stored by every
+// member. Thousands of such groups would otherwise stay loaded for minimumIdleTimeout.
+func (l *leadership) hasFinishedInBackground() bool {
+	r := l.replica
+	return r.isBackground && l.configurationIndex != 0 && !r.isInUse() && !catalog.HasOwnerDuties(r.state) &&
+		!slices.ContainsFunc(r.Configuration().Members, func(member *wire.Member) bool {
+			return l.leader.FindProgress(member.ReplicaId).MatchIndex() < r.log.Last().Index
+		})
 }
 
 func (l *leadership) reportStart() {

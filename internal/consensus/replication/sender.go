@@ -36,6 +36,8 @@ func convertMessage(source *raft.Message) *outgoingMessage {
 
 func (s *sender) IsLarge(sizeBytes int) bool { return link.IsLarge(sizeBytes) }
 
+func (s *sender) IsBackground() bool { return s.replica.isBackground }
+
 func (s *sender) IsSaturated(replicaID uint64, sizeBytes int) bool {
 	recipient := s.replica.endpoints.findByID(replicaID)
 	return s.chooseQueue(recipient).IsFull(sizeBytes) || s.isHeldForDisk(recipient, sizeBytes)

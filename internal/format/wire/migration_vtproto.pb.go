@@ -185,6 +185,8 @@ func (m *TransferHeader) CloneVT() *TransferHeader {
 	r.SenderId = m.SenderId
 	r.Term = m.Term
 	r.FirstIndex = m.FirstIndex
+	r.SettledDuties = m.SettledDuties
+	r.SettledGeneration = m.SettledGeneration
 	r.IsBackground = m.IsBackground
 	if rhs := m.ControlIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -697,6 +699,16 @@ func (m *TransferHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SettledGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledGeneration))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.SettledDuties != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledDuties))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsBackground {
 		i--
 		if m.IsBackground {
@@ -1208,6 +1220,12 @@ func (m *TransferHeader) SizeVT() (n int) {
 	}
 	if m.IsBackground {
 		n += 2
+	}
+	if m.SettledDuties != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettledDuties))
+	}
+	if m.SettledGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettledGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2579,6 +2597,44 @@ func (m *TransferHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackground = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledDuties", wireType)
+			}
+			m.SettledDuties = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledDuties |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledGeneration", wireType)
+			}
+			m.SettledGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,7 +56,7 @@ func (c *closedSweep) EndPass() {
 func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	downDuration, rank := c.inspectMembers(key, state)
 	c.isRetryDue = c.isRetryDue || downDuration > 0 || catalog.HasPendingWork(state) || c.repairer.differsFromTarget(key, state.Record.Configuration)
-	if c.needsOwner(state, downDuration, rank) {
+	if c.needsOwner(key, state, downDuration, rank) {
 		c.mover.addGroup(key, done)
 	} else {
 		done()
@@ -64,8 +64,11 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 }
 
 // needsOwner takes the results of inspectMembers.
-func (c *closedSweep) needsOwner(state *wire.ReplicaState, downDuration time.Duration, rank int) bool {
+func (c *closedSweep) needsOwner(key string, state *wire.ReplicaState, downDuration time.Duration, rank int) bool {
 	r := c.repairer
+	if replica := r.Engine.Find(key); replica != nil && replica.IsBackground() && replica.HasLiveLeader() && replica.ConfigurationAge() < replacementTimeout {
+		return false // The group is in a batch.
+	}
 	isRanked := downDuration >= timeouts.ClosedRepair+time.Duration(rank)*rankDelay &&
 		(rank == 0 || !r.Links.GetPeer(location.Owner(state.Record)).IsBusy())
 	// The drainSweep has the groups of a draining node repaired.
@@ -75,7 +78,7 @@ func (c *closedSweep) needsOwner(state *wire.ReplicaState, downDuration time.Dur
 // isDue implements closedHandler.
 func (c *closedSweep) isDue(key string, state *wire.ReplicaState) bool {
 	downDuration, rank := c.inspectMembers(key, state)
-	return c.needsOwner(state, downDuration, rank)
+	return c.needsOwner(key, state, downDuration, rank)
 }
 
 // startMove implements closedHandler.
