@@ -1,15 +1,21 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
-const attemptMargin = 100 * time.Millisecond
+const (
+	attemptMargin = 100 * time.Millisecond
+	// A group that has had a message within activePeriod before its leader failed is about to get a request.
+	activePeriod = 2 * time.Second
+)
 
 // electionPhase is the state of a replica's search for an owner.
 type electionPhase uint8
@@ -144,6 +150,18 @@ func (e *election) findExpectedOwner() *endpoint {
 		return owner
 	}
 	return nil
+}
+
+// shouldAnticipateDemand reports whether the replica campaigns before the clients of a failed owner arrive, which hides the
+// election behind their reconnection. Only the voter that routers will try first does so, and not while its node is busy (I10).
+func (e *election) shouldAnticipateDemand() bool {
+	r := e.replica
+	if r.isUnloaded || !r.IsInService() || e.isUnableToWin() || r.engine.env.Admission.IsBusy() {
+		return false
+	}
+	ranked := location.RankMembers(r.Record())
+	first := slices.IndexFunc(ranked, func(member *wire.Member) bool { return r.endpoints.findByID(member.ReplicaId).isReachable() })
+	return ranked[first].ReplicaId == r.ID()
 }
 
 // isUnableToWin reports whether a replica that waits for this one's campaign would wait in vain.

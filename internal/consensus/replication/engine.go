@@ -108,6 +108,7 @@ type Engine struct {
 	outbox        raft.Outbox
 	responses     responseQueue
 	retransmitter retransmitter
+	preVoters     preVoters
 	lag           lagTracker
 	unloadTimer   *host.Timer
 	// unloadCursor is the number of loaded replicas that the running idle check has yet to visit.
@@ -132,6 +133,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler, regi
 	}
 	engine.responses.disk = env.Disk
 	engine.retransmitter.timer = env.Clock.NewTimer(engine.retransmitter.checkLeaders)
+	engine.preVoters.purgeTimer = env.Clock.NewTimer(engine.preVoters.purgeReplicas)
 	engine.lag = lagTracker{engine: engine, expiries: map[groupMember]time.Duration{}, timer: env.Clock.NewTimer(engine.lag.reviewMembers)}
 	engine.tails = newTailCache(env)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)

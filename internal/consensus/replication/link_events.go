@@ -69,7 +69,11 @@ func (r *Replica) handleHealthChange(changed *endpoint) {
 		r.leadership.handleHealthChange(changed)
 	case !changed.isReachable():
 		if changed.replicaID == r.core.LeaderID() {
+			isActive := r.engine.getTime()-r.lastUsedAt < activePeriod
 			r.votes.handleLeaderLoss()
+			if isActive && r.election.shouldAnticipateDemand() {
+				r.election.startAttempt()
+			}
 		}
 		r.election.stopAwaiting(changed.replicaID)
 	case r.Record().OwnerId == r.ID() && r.core.LeaderID() == 0 && !changed.peer.IsSelf():

@@ -88,7 +88,8 @@ func (v *votePolicy) admitPreVote(candidate *endpoint, request *wire.RaftMessage
 	case r.IsLeader():
 		r.signaler.announceLeadership(candidate)
 		return false
-	case r.HasLiveLeader() && r.core.LeaderID() != request.From:
+	case r.HasLiveLeader() && r.core.LeaderID() != request.From && !v.isLeaderOverdue():
+		r.engine.preVoters.addReplica(r)
 		v.deferredPreVote = request
 		r.signaler.checkLeader()
 		return false
@@ -101,6 +102,13 @@ func (v *votePolicy) admitPreVote(candidate *endpoint, request *wire.RaftMessage
 		r.stepDown()
 	}
 	return true
+}
+
+// isLeaderOverdue is enough to confirm a candidate's suspicion. This replica is usually farther from the leader, so its
+// own suspicion would come up to a probe's timeout later.
+func (v *votePolicy) isLeaderOverdue() bool {
+	leader := v.replica.endpoints.findByID(v.replica.core.LeaderID())
+	return leader != nil && leader.peer.IsInexplicablyOverdue()
 }
 
 // canWinInstead reports whether the sender of request reaches no quorum, while this replica does and can get its vote.
@@ -129,11 +137,15 @@ func (v *votePolicy) hasHigherRank(otherID uint64) bool {
 // handleLeaderLoss answers the pre-vote that waited for the check of the leader.
 func (v *votePolicy) handleLeaderLoss() {
 	v.replica.core.ForgetLeader()
+	v.answerDeferredPreVote()
+	v.replica.election.resumeAttempt()
+}
+
+func (v *votePolicy) answerDeferredPreVote() {
 	if preVote := v.deferredPreVote; preVote != nil {
 		v.deferredPreVote = nil
 		v.handleVoteRequest(preVote)
 	}
-	v.replica.election.resumeAttempt()
 }
 
 // handleLeaderAlive passes the result of a check of the leader to the candidate that caused it.

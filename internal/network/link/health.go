@@ -57,6 +57,11 @@ func (p *Peer) GetDelay() time.Duration { return p.monitor.GetDelay() }
 // IsOverdue reports that the answer to a probe is late. A suspected peer is overdue.
 func (p *Peer) IsOverdue() bool { return p.monitor.IsOverdue() }
 
+// IsInexplicablyOverdue reports that the peer is overdue, and that neither load nor packet loss is a likely cause.
+func (p *Peer) IsInexplicablyOverdue() bool {
+	return p.IsOverdue() && !p.IsUnderLoad() && !monitoredLink{p}.MayLosePackets()
+}
+
 // IsSuspected reports that the peer stayed silent while awaited, or that a dial failed. A suspected
 // peer is redialled until it returns.
 func (p *Peer) IsSuspected() bool { return p.monitor.IsSuspected() }

@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -42,6 +43,39 @@ func TestClientsSilenceCountsTowardTheSuspicion(t *testing.T) {
 	c.Isolate(c.getSiteNodes(0)...)
 	c.RunFor(300 * time.Millisecond)
 	require.Less(t, c.measureReopen(entrySite, ack), 250*time.Millisecond)
+}
+
+func TestOnlyAnActiveDocumentGetsAnOwnerBeforeItsClientsReturn(t *testing.T) {
+	for idleDuration, isElected := range map[time.Duration]bool{time.Second: true, 5 * time.Second: false} {
+		t.Run(idleDuration.String(), func(t *testing.T) {
+			c := newCluster(t)
+			c.appendEdits(0, 1, "first")
+			replicas := c.listRankedReplicas()
+			c.RunFor(5 * time.Second)
+			c.appendEdits(0, 2, "second")
+			c.RunFor(idleDuration)
+			replicas[0].Crash()
+			c.RunFor(500 * time.Millisecond)
+			require.Equal(t, isElected, getFabric(replicas[1]).Engine().Find(location.DocumentKey(documentID)).IsOwner())
+		})
+	}
+}
+
+func TestVoterGrantsAPreVoteBeforeItSuspectsTheOwner(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "first")
+	replicas := c.listRankedReplicas()
+	c.RunFor(20 * time.Second)
+	c.appendEdits(0, 2, "second")
+	c.RunFor(3 * time.Second)
+	getOwnerPeer := func(node *world.Node) *link.Peer { return getFabric(node).Links().GetPeer(replicas[0].Self) }
+	c.Isolate(replicas[0])
+	replicas[1].Do(getOwnerPeer(replicas[1]).Probe)
+	require.True(t, c.RunUntil(time.Second, getOwnerPeer(replicas[1]).IsSuspected))
+	candidate := getFabric(replicas[1]).Engine().Find(location.DocumentKey(documentID))
+	replicas[1].Do(func() { candidate.AwaitOwner(func() {}) })
+	require.True(t, c.RunUntil(time.Second, candidate.IsOwner))
+	require.False(t, getOwnerPeer(replicas[2]).IsSuspected())
 }
 
 func TestFalseReportLeavesTheOwner(t *testing.T) {

@@ -115,6 +115,9 @@ func (w wiring) HandleHealthChange(peer *link.Peer) {
 	w.placer.Impairments.HandleHealthChange(peer)
 	w.router.HandleHealthChange(peer)
 	w.standbys.HandleHealthChange(peer)
+	if peer.IsInexplicablyOverdue() {
+		w.engine.ReviewPreVotes()
+	}
 	// Being overdue is frequent and cheap to report, and concerns none of the packages below.
 	previous := w.health[peer]
 	health := peerHealth{isSuspected: peer.IsSuspected(), isUnavailable: !peer.IsAvailable(), isAvoided: peer.IsAvoided()}
