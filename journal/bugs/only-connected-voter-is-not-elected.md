@@ -18,6 +18,10 @@ Only letting the last owner yield passed the first test, but left 3 of 20 docume
 
 **Tests.** `TestOnlyVoterThatReachesAQuorumIsElected` and `TestOnlyVoterThatReachesAQuorumIsElectedWhileOthersCampaign`.
 
-**Still open.** Raft elects no voter whose log is behind that of a voter which it needs. `TestOnlyVoterThatReachesAQuorumIsElectedWithAShorterLog` is expected to fail: in the simulator, a connected voter
-that has missed one edit is not elected within 20 s, and one that has the edit is. No edit is lost, and the document serves when the link heals.
-No fix has been tried. One needs a follower to send entries to a candidate, which only an owner does now.
+**A shorter log.** Raft elects no voter whose log is behind that of a voter which it needs, so a connected voter that had missed one edit was still not elected.
+A voter that cannot win now answers such a pre-vote with an offer of the missing entries, and the candidate adopts them and campaigns again (`consensus/raft/adoption.go`). `model/recovery` checks that as
+rule 16, with offers of any age. A candidate that only extends its log would have been simpler, but an isolated owner returns with a conflicting entry.
+The test is `TestOnlyVoterThatReachesAQuorumIsElectedWithAShorterLog`.
+
+**Still open.** The offer needs the entries. If the other voters have truncated them, the candidate needs a state transfer, which only a leader sends.
+`TestOnlyVoterThatReachesAQuorumIsElectedAfterAMissedSnapshot` is expected to fail. No edit is lost, and the document serves when the link heals.

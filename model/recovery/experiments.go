@@ -34,6 +34,7 @@ func parseScope(text string) (bounds scope) {
 		"exceed-token-bound": &bounds.exceedsTokenBound, "exceed-removal-bound": &bounds.exemptsEarlyRemoval,
 		"upgrade": &bounds.startsInFirstRelease, "early-tokens": &bounds.offersTokensEarly,
 		"strict-shard-bound": &bounds.hasStrictShardBound, "closes": &bounds.allowsClosing, "branches": &bounds.restoresBranches,
+		"adopts":       &bounds.allowsAdoption,
 		"removed-runs": &bounds.keepsRemovedRunning, "foreign-holders": &bounds.allowsForeignHolders, "intents": &bounds.allowsIntents,
 	}
 	sets := map[string]*nodeSet{"cloned": &bounds.clonedNode, "same-node": &bounds.colocated, "same-domain": &bounds.sameDomain, "slow": &bounds.slowAskers}
@@ -231,5 +232,6 @@ func listExperiments() (experiments []experiment) {
 		custom.checksOnlySafety = *customChecksOnlySafety
 		return []experiment{*custom}
 	}
-	return slices.Concat(experiments, listProcessExperiments(), listQuarantineExperiments(), listRestartExperiments(), listFingerprintExperiments())
+	return slices.Concat(experiments, listProcessExperiments(), listQuarantineExperiments(), listRestartExperiments(), listFingerprintExperiments(),
+		listAdoptionExperiments())
 }

@@ -23,6 +23,8 @@ type rules struct {
 	startsNewTerm bool
 	// resumesInLaterBoot: an owner remembers across a restart that it has closed its group.
 	resumesInLaterBoot bool
+	// adoptsAnyLog: a replica also takes entries from a log that is not more up to date than its own.
+	adoptsAnyLog bool
 	// usesFingerprints: a replica that equals all other voters recovers without a write. The others each break one clause of that.
 	usesFingerprints, omitsTermInFingerprint, trustsEqualAnswers, resumesAfterEqualAnswers bool
 
@@ -113,6 +115,8 @@ type scope struct {
 	offersTokensEarly bool
 	// allowsClosing lets an owner close its group and resume its term.
 	allowsClosing bool
+	// allowsAdoption lets a replica take entries from one that does not lead.
+	allowsAdoption bool
 	// restoresBranches lets an old disk end in an entry that its node proposed, and that no log has any more.
 	restoresBranches bool
 }
@@ -179,7 +183,7 @@ func (m *model) listActions() []action {
 	}
 	if m.hasDetailedRaft {
 		return append(actions, (*model).emitCampaign, (*model).emitVotes, (*model).emitProposals, (*model).emitAppends, (*model).emitCommit,
-			(*model).emitClosing)
+			(*model).emitClosing, (*model).emitAdoptions)
 	}
 	return append(actions, (*model).emitAtomicCommits, (*model).emitCatchUps)
 }

@@ -47,6 +47,11 @@ func (c *Core) handleAppend(message *wire.RaftMessage) {
 		})
 		return
 	}
+	c.acknowledgeIndex(message.From, c.mergeEntries(message))
+}
+
+// mergeEntries takes the entries and the commit index of a message whose previous entry is in the log, and returns its last index.
+func (c *Core) mergeEntries(message *wire.RaftMessage) uint64 {
 	// A late or repeated append must not shorten the log, so only a conflict or a new entry changes it.
 	for offset, entry := range message.Entries {
 		if !c.log.hasEntry(getPosition(entry)) {
@@ -57,7 +62,7 @@ func (c *Core) handleAppend(message *wire.RaftMessage) {
 	// The logs are known to match only up to lastIndex. Later entries may be those of a deposed leader.
 	lastIndex := message.Index + uint64(len(message.Entries))
 	c.raiseCommit(min(message.Commit, lastIndex))
-	c.acknowledgeIndex(message.From, lastIndex)
+	return lastIndex
 }
 
 func (c *Core) handleHeartbeat(heartbeat *wire.RaftMessage) {

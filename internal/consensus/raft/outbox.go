@@ -54,6 +54,8 @@ type Message struct {
 	Type                             raftpb.MessageType
 	To, Term, LogTerm, Index, Commit uint64
 	RejectHint                       uint64
+	// Last is the end of the sender's log, in an offer.
+	Last Position
 	// Entries is valid as long as Outbox.Entries is. The entries themselves never change.
 	Entries []*wire.Entry
 }

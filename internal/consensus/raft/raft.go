@@ -102,6 +102,8 @@ func (c *Core) Step(message *wire.RaftMessage) {
 		c.handleVoteRequest(message)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		c.handleVoteResponse(message)
+	case MsgOffer:
+		c.handleOffer(message)
 	}
 }
 

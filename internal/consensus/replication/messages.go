@@ -115,9 +115,12 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		replica.markUsed()
 		replica.isBackground = message.IsBackground && !replica.hasServed
 	}
-	if raft.IsElectionMessage(raftpb.MessageType(message.Type)) {
+	switch messageType := raftpb.MessageType(message.Type); {
+	case raft.IsElectionMessage(messageType):
 		replica.votes.handleMessage(message)
-	} else {
+	case messageType == raft.MsgOffer:
+		replica.votes.handleOffer(message)
+	default:
 		replica.stepMessage(message)
 	}
 }

@@ -30,6 +30,7 @@ func newOutgoingMessage(messageType raftpb.MessageType, recipientID, term uint64
 func convertMessage(source *raft.Message) *outgoingMessage {
 	message := newOutgoingMessage(source.Type, source.To, source.Term)
 	message.LogTerm, message.Index, message.Commit, message.RejectHint = source.LogTerm, source.Index, source.Commit, source.RejectHint
+	message.LastTerm, message.LastIndex = source.Last.Term, source.Last.Index
 	message.Entries = append(message.firstEntry[:0], source.Entries...)
 	return message
 }
@@ -101,7 +102,7 @@ func (s *sender) transmitMessage(message *outgoingMessage) {
 	if raft.IsElectionMessage(messageType) {
 		// The recipient passes this position to raft.Core.LearnCommit.
 		message.CommitTerm, message.Commit = r.Configuration().Term, r.Configuration().Index
-		message.Urgent = true
+		message.Urgent, message.AppliedIndex = true, r.log.Applied().Index
 		message.LacksQuorum = messageType == raftpb.MsgPreVote && !r.HasReachableQuorum()
 	} else {
 		message.Urgent = s.isWaitingFor(recipient)

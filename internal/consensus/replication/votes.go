@@ -65,7 +65,11 @@ func (v *votePolicy) handleVoteRequest(request *wire.RaftMessage) {
 	}
 	wasLeading := r.IsLeader()
 	r.stepMessage(request)
-	if !isNewTerm || r.isUnloaded {
+	if r.isUnloaded {
+		return
+	}
+	v.offerLog(request)
+	if !isNewTerm {
 		return
 	}
 	// A candidate that lacks only a new leader's first entry can still win. If that leader campaigned
@@ -102,6 +106,28 @@ func (v *votePolicy) admitPreVote(candidate *endpoint, request *wire.RaftMessage
 		r.stepDown()
 	}
 	return true
+}
+
+// offerLog lets the sender of request win in place of this replica, whose log may be the only one that a quorum accepts.
+func (v *votePolicy) offerLog(request *wire.RaftMessage) {
+	r := v.replica
+	if raftpb.MessageType(request.Type) == raftpb.MsgPreVote && !request.LacksQuorum && r.engine.env.ClusterVersion.IsFinalized() &&
+		!r.HasLiveLeader() && r.election.isUnableToWin() {
+		r.core.OfferLog(request)
+		r.drainOutbox()
+	}
+}
+
+// handleOffer repeats the campaign that the offered entries let the replica win.
+func (v *votePolicy) handleOffer(offer *wire.RaftMessage) {
+	r, previousLast := v.replica, v.replica.log.Last()
+	if r.HasLiveLeader() {
+		return
+	}
+	if r.stepMessage(offer); !r.isUnloaded && r.log.Last() != previousLast {
+		r.election.stopAwaiting(offer.From)
+		r.election.resumeAttempt()
+	}
 }
 
 // isLeaderOverdue is enough to confirm a candidate's suspicion. This replica is usually farther from the leader, so its

@@ -294,6 +294,11 @@ type RaftMessage struct {
 	Urgent bool `protobuf:"varint,14,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// On a pre-vote: the sender reaches too few voters to win, so no replica that can win waits for it.
 	LacksQuorum bool `protobuf:"varint,15,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
+	// On an offer of entries, the end of the sender's log.
+	LastTerm  uint64 `protobuf:"varint,220,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,221,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// On election messages, the index up to which the sender's log is known to match every later one.
+	AppliedIndex uint64 `protobuf:"varint,222,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// No client waits for the group, so the receiver handles the message, and answers it, in the class of repairs.
 	IsBackground  bool `protobuf:"varint,240,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -426,6 +431,27 @@ func (x *RaftMessage) GetLacksQuorum() bool {
 		return x.LacksQuorum
 	}
 	return false
+}
+
+func (x *RaftMessage) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
 }
 
 func (x *RaftMessage) GetIsBackground() bool {
@@ -1376,7 +1402,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12)\n" +
 	"\x10is_configuration\x18\x03 \x01(\bR\x0fisConfiguration\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xa9\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x8d\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1394,7 +1420,11 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\vreject_hint\x18\f \x01(\x04R\n" +
 	"rejectHint\x12\x16\n" +
 	"\x06urgent\x18\x0e \x01(\bR\x06urgent\x12!\n" +
-	"\flacks_quorum\x18\x0f \x01(\bR\vlacksQuorum\x12$\n" +
+	"\flacks_quorum\x18\x0f \x01(\bR\vlacksQuorum\x12\x1c\n" +
+	"\tlast_term\x18\xdc\x01 \x01(\x04R\blastTerm\x12\x1e\n" +
+	"\n" +
+	"last_index\x18\xdd\x01 \x01(\x04R\tlastIndex\x12$\n" +
+	"\rapplied_index\x18\xde\x01 \x01(\x04R\fappliedIndex\x12$\n" +
 	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\"\xc4\x01\n" +
 	"\x06Signal\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.SignalKindR\x04kind\x12\x19\n" +

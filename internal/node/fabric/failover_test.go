@@ -180,22 +180,26 @@ func checkElectionBesideCutLink(t *testing.T, hasRivals bool) {
 }
 
 func TestOnlyVoterThatReachesAQuorumIsElectedWithAShorterLog(t *testing.T) {
-	t.Run("equal log", func(t *testing.T) { require.NoError(t, checkElectionOfReturningVoter(t, false)) })
-	t.Run("shorter log", func(t *testing.T) { knownbug.ExpectFailure(t, checkElectionOfReturningVoter(t, true)) })
+	require.NoError(t, checkElectionOfReturningVoter(t, false))
 }
 
-func checkElectionOfReturningVoter(t *testing.T, missesEdit bool) error {
+func TestOnlyVoterThatReachesAQuorumIsElectedAfterAMissedSnapshot(t *testing.T) {
+	knownbug.ExpectFailure(t, checkElectionOfReturningVoter(t, true))
+}
+
+func checkElectionOfReturningVoter(t *testing.T, missesSnapshot bool) error {
 	const ownerSite, cutSite, stoppedSite, connectedSite = 0, 1, 2, 3
-	c := startWithFifthSiteDown(t)
-	if !missesEdit {
-		c.appendEdits(ownerSite, 2, "b")
-		c.RunFor(time.Second)
-	}
+	c, expected := startWithFifthSiteDown(t), []string{"a", "b", "c"}
 	isolation := c.Block(func(from, to *world.Node) bool {
 		return (c.GetSiteIndex(from) == connectedSite) != (c.GetSiteIndex(to) == connectedSite)
 	})
-	if missesEdit {
-		c.appendEdits(ownerSite, 2, "b")
+	c.appendEdits(ownerSite, 2, "b")
+	if missesSnapshot {
+		snapshot := &wire.Snapshot{Seq: 2, Data: []byte("ab")}
+		require.Nil(t, c.submitRequest(ownerSite, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}).Error)
+		expected = []string{"ab", "c"}
+		c.RunFor(time.Second)
+		c.readEdits(ownerSite, 0) // The followers learn of the commit.
 	}
 	partition := c.Block(func(from, to *world.Node) bool {
 		a, b := c.GetSiteIndex(from), c.GetSiteIndex(to)
@@ -210,7 +214,7 @@ func checkElectionOfReturningVoter(t *testing.T, missesEdit bool) error {
 	partition.Heal()
 	c.RunFor(5 * time.Second)
 	c.appendEdits(connectedSite, 3, "c")
-	require.Equal(t, []string{"a", "b", "c"}, c.readEdits(connectedSite, 0))
+	require.Equal(t, expected, c.readEdits(connectedSite, 0))
 	return symptom
 }
 
