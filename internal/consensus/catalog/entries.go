@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
 	"unsafe"
@@ -62,13 +63,28 @@ func getRangeIndex(position uint64) int { return int(position / (1 << 64 / locat
 // findIndex returns the range of target, and the index in it of the first entry that is not before target.
 func (t *entryTable) findIndex(target Cursor) (entries *[]entry, index int, isFound bool) {
 	entries = &t.ranges[getRangeIndex(target.position)]
-	index, isFound = slices.BinarySearchFunc(*entries, target, func(e entry, target Cursor) int {
+	start, end := findBounds(*entries, target.position)
+	index, isFound = slices.BinarySearchFunc((*entries)[start:end], target, func(e entry, target Cursor) int {
 		if e.position != target.position {
 			return cmp.Compare(e.position, target.position)
 		}
 		return strings.Compare(e.getKey(), target.key)
 	})
-	return entries, index, isFound
+	return entries, start + index, isFound
+}
+
+// findBounds returns indexes before which the positions are lower than position, and from which they are higher. Positions are
+// hashes, so it starts at the proportional index, which costs about half the cache misses of a search of the whole range.
+func findBounds(entries []entry, position uint64) (start, end int) {
+	estimate, _ := bits.Mul64(position*location.ShardCount, uint64(len(entries)))
+	start, end = int(estimate), int(estimate)
+	for step := 4; start > 0 && entries[start-1].position >= position; step *= 2 {
+		start = max(0, start-step)
+	}
+	for step := 4; end < len(entries) && entries[end].position <= position; step *= 2 {
+		end = min(len(entries), end+step)
+	}
+	return start, end
 }
 
 // findEntry returns the entry of key, or nil. The pointer is valid until the next insertion or deletion.

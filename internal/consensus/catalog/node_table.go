@@ -125,9 +125,17 @@ func putPaddedUvarint(target []byte, value int) {
 func (t *nodeTable) decodeCompact(compact string) *wire.ReplicaState {
 	t.scratch = append(t.scratch[:0], compact...)
 	references, length := protowire.ConsumeBytes(t.scratch)
-	state := disk.Decode[wire.ReplicaState](t.scratch[length:])
-	t.attachNodes(state.Record.Configuration, references)
-	return state
+	// The decoder fills the messages that exist, so these share one allocation and adjacent cache lines.
+	block := &struct {
+		state         wire.ReplicaState
+		record        wire.Record
+		configuration wire.Configuration
+		members       [3]*wire.Member
+	}{}
+	block.state.Record, block.record.Configuration, block.configuration.Members = &block.record, &block.configuration, block.members[:0]
+	disk.DecodeInto(&block.state, t.scratch[length:])
+	t.attachNodes(&block.configuration, references)
+	return &block.state
 }
 
 // decodeRecord returns a new record that shares only its nodes.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -78,7 +79,9 @@ func (r *Replica) isIdle(isMemoryShort bool) bool {
 	case r.leadership != nil:
 		return !r.isMonitored && (!r.hasServed || isMemoryShort || idleDuration >= ownerIdleTimeout) && !catalog.HasOwnerDuties(r.state)
 	default:
-		return r.core.LeaderID() == 0 || !r.isActiveVoter || idleDuration >= followerIdleTimeout
+		// A document's follower without a tail awaits no close notice.
+		return r.core.LeaderID() == 0 || !r.isActiveVoter || idleDuration >= followerIdleTimeout ||
+			len(r.log.Unapplied()) == 0 && !r.state.HasTail && !location.IsShardKey(r.key)
 	}
 }
 

@@ -68,7 +68,8 @@ func (b *backlog) getPendingMask(state *wire.ReplicaState) uint32 {
 }
 
 func (b *backlog) reviewState(key string, state *wire.ReplicaState) {
-	if b.getPendingMask(state) != 0 && !location.IsShardKey(key) {
+	// A loaded replica with a tail writes its state again when it closes.
+	if b.getPendingMask(state) != 0 && !location.IsShardKey(key) && (!state.HasTail || b.scheduler.engine.Find(key) == nil) {
 		b.addKey(key, b.scheduler.env.Clock.Now())
 	}
 }
