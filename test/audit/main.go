@@ -67,6 +67,7 @@ func newRunCommand(o *options) *cobra.Command {
 		Use: "run CLUSTER_FILE", Short: "Load and check a running cluster", Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&o.TokenFile, "token-file", "", "file with an admin token, read for each use")
+	command.Flags().BoolVar(&o.HasArchive, "archive", false, "the cluster has an archive, so check the history of each document")
 	duration := command.Flags().Duration("duration", time.Minute, "time from the start of the command to the end of the load")
 	healTimes := command.Flags().Int64Slice("heal-at", nil,
 		"Unix times in seconds, ascending, at which all faults have healed and none follows for 10 s")
@@ -140,7 +141,8 @@ func (o *options) auditLocalCluster(devArguments []string, plan faults.Plan) err
 			return err
 		}
 	}
-	o.IsRemoved = cluster.IsRemoved
+	// The previous release has no archive, and a revival undoes edits that the history has shown.
+	o.IsRemoved, o.HasArchive = cluster.IsRemoved, o.oldBinary == "" && !o.mustRevive
 	if o.mustRevive {
 		o.MajorityLoss = cluster
 	}

@@ -15,7 +15,9 @@ import (
 	"github.com/bivane/fabric/test/release"
 )
 
-func TestPromisesHoldUnderFaults(t *testing.T) { runAudit(t, &options{}, 1) }
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	require.Contains(t, runAudit(t, &options{}, 1), "History complete")
+}
 
 func TestPromisesHoldUnderFaultsWithTokens(t *testing.T) {
 	require.Contains(t, runAudit(t, &options{hasTokens: true}, 1), "API client_id_taken")

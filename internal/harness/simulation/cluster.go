@@ -30,6 +30,7 @@ type clusterConfig struct {
 	nodeCounts  []int
 	documentIDs []string
 	trace       io.Writer
+	hasArchive  bool
 }
 
 // cluster is a fabric on a simulated world, with its monitor and its documents' histories.
@@ -76,6 +77,9 @@ func newCluster(config clusterConfig) *cluster {
 		World: config.world, Sites: config.sites.Sites, SiteRTT: config.sites.RTT, ExtraRTT: c.getExtraRTT, NewProgram: c.newProgram,
 	})
 	c.config, c.monitor = config, invariant.NewMonitor(c.reportViolation)
+	if config.hasArchive {
+		c.Objects.Faults = objectFaults
+	}
 	c.OnSend, c.OnReceive, c.OnDuplicate = c.handleSend, c.handleReceive, c.handleDuplicate
 	c.checker = &checker.Checker{FailureDomains: c.FailureDomains, Report: func(violation checker.Violation) {
 		c.reportf(string(violation.Kind), "%s: %s", violation.Document, violation.Detail)
@@ -101,6 +105,7 @@ func (c *cluster) startNode(name, site string) *world.Node {
 
 func (c *cluster) newProgram(node *world.Node, env *host.Environment) world.Program {
 	config := c.config.fabric
+	config.Archive = c.getArchiveConfig(node)
 	config.Observer = c.monitor.ObserveBoot(node, env)
 	config.Observer.OnOwnership = func(key string, record *wire.Record, cause, previousSite string) {
 		c.counters["ownership."+cause]++

@@ -35,6 +35,7 @@ type Result struct {
 func RunSeed(seed uint64, trace io.Writer) Result {
 	config := drawClusterConfig(seed)
 	config.trace = trace
+	config.hasArchive = seed%archiveSeedInterval == 0
 	c := newCluster(config)
 	return c.runToEnd(c.runRounds)
 }
@@ -116,6 +117,7 @@ func (c *cluster) runRounds() {
 	c.checkWritable(c.documents...)
 	c.checkContents()
 	c.waitForConvergence()
+	c.checkArchive()
 	c.waitUntil("leak", convergenceTimeout, c.checkIdle)
 }
 

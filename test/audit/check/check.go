@@ -89,6 +89,7 @@ func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 	for _, id := range slices.Sorted(maps.Keys(eventsByDocument)) {
 		d := &document{checker: c, id: id, events: eventsByDocument[id]}
 		copies := d.extractCopies()
+		versionReads := d.extractVersionReads()
 		d.applyRevival()
 		d.buildLog()
 		d.checkLog()
@@ -110,6 +111,7 @@ func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 		d.checkRecovery()
 		d.checkErrors()
 		d.checkYjs()
+		d.checkVersions(versionReads)
 		for _, events := range copies {
 			d.checkCopy(events)
 		}

@@ -90,6 +90,10 @@ func buildValidRecord() record {
 	add("fenced", h.Snapshot, h.Request{SnapshotSeq: 1, Digest: "f", IsFenced: true}, h.Response{Error: &h.Error{Code: h.NoResponse, Retryable: true}})
 	add("locate", h.Locate, h.Request{}, newLocation(2, "a"))
 	add("final", h.Read, h.Request{IsFinal: true}, newPage(second)).Snapshot = &h.Edit{Seq: 1, Digest: "s"}
+	first.Time, second.Time = time.UnixMilli(10), time.UnixMilli(20)
+	add("timed version", h.ReadVersion, h.Request{AtTime: time.UnixMilli(15)}, newPage(first))
+	add("version", h.ReadVersion, h.Request{AtSeq: 2, IsFinal: true}, newPage(first, second))
+	first.Time, second.Time = time.Time{}, time.Time{}
 
 	for _, subscriber := range []string{"left", "right"} {
 		addMessage(subscriber, h.Attachment, h.Native, subscriber, h.Response{}, nil)
@@ -119,6 +123,7 @@ func buildValidRecord() record {
 	add("delete", h.Delete, h.Request{}, h.Response{})
 	add("deleted", h.Read, h.Request{IsFinal: true}, newRefusal("deleted", 0, 0))
 
+	add("deleted version", h.ReadVersion, h.Request{AtSeq: 1}, newRefusal("deleted", 0, 0))
 	add("deleted backup", h.Backup, h.Request{CopyPrefix: "copy/"}, h.Response{})
 	add("deleted copy", h.Read, h.Request{CopyPrefix: "copy/", IsFinal: true}, newRefusal("deleted", 0, 0))
 
@@ -203,6 +208,13 @@ var plantedViolations = map[string]func(record){
 	"API documented_error: status":         func(r record) { r["gap"].Error.Status = 400 },
 	"API documented_error: no retry hint":  func(r record) { r["read"].Error = &h.Error{Code: "unavailable", Status: 503, Retryable: true} },
 	"API known_seq: older page":            func(r record) { r["continued"].KnownSeq = 3 },
+	"History available: expired":           func(r record) { r["version"].Response = newRefusal("history_expired", 0, 0) },
+	"History hidden: after the deletion":   func(r record) { r["deleted version"].Response = r["timed version"].Response },
+	"History content: replaced edit":       func(r record) { r["version"].Edits[1].Digest = "z" },
+	"History complete: missing edit":       func(r record) { r["version"].Edits = r["version"].Edits[:1] },
+	"History time: falls":                  func(r record) { r["version"].Edits[1].Time = time.UnixMilli(5) },
+	"History time: changes":                func(r record) { r["version"].Edits[0].Time = time.UnixMilli(11) },
+	"History at_time: earlier version":     func(r record) { r["timed version"].AtTime = time.UnixMilli(20) },
 	"Backup restored: failed":              func(r record) { r["restore"].Error = &h.Error{Code: h.NoResponse, Retryable: true} },
 	"Backup restored: unreadable":          func(r record) { delete(r, "final copy") },
 	"Backup complete: lost tail":           func(r record) { r["final copy"].Response = r["early read"].Response },

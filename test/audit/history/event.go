@@ -23,6 +23,8 @@ const (
 	Compact  Kind = "compact"
 	Open     Kind = "open"
 	YjsSync  Kind = "yjs_sync"
+	// ReadVersion is a Read with AtSeq or AtTime.
+	ReadVersion Kind = "read_version"
 )
 
 // Messages of a Subscriber.
@@ -99,16 +101,18 @@ type Event struct {
 
 // Request is what a client sent.
 type Request struct {
-	Document    string  `json:"document,omitzero"`
-	ClientID    string  `json:"client_id,omitzero"`
-	ClientSeq   uint64  `json:"client_seq,omitzero"`
-	ExpectedSeq *uint64 `json:"expected_seq,omitzero"`
-	SnapshotSeq uint64  `json:"snapshot_seq,omitzero"`
-	Digest      string  `json:"digest,omitzero"`
-	After       uint64  `json:"after,omitzero"`
-	Limit       *uint32 `json:"limit,omitzero"`
-	KnownSeq    uint64  `json:"known_seq,omitzero"`
-	TargetSite  string  `json:"target_site,omitzero"`
+	Document    string    `json:"document,omitzero"`
+	ClientID    string    `json:"client_id,omitzero"`
+	ClientSeq   uint64    `json:"client_seq,omitzero"`
+	ExpectedSeq *uint64   `json:"expected_seq,omitzero"`
+	SnapshotSeq uint64    `json:"snapshot_seq,omitzero"`
+	Digest      string    `json:"digest,omitzero"`
+	After       uint64    `json:"after,omitzero"`
+	Limit       *uint32   `json:"limit,omitzero"`
+	KnownSeq    uint64    `json:"known_seq,omitzero"`
+	AtSeq       uint64    `json:"at_seq,omitzero"`
+	AtTime      time.Time `json:"at_time,omitzero"`
+	TargetSite  string    `json:"target_site,omitzero"`
 	// Subject is the "sub" of an append's token.
 	Subject string `json:"subject,omitzero"`
 	// HasOtherHistory names a history_id that the document does not have.
@@ -155,12 +159,13 @@ type Error struct {
 
 // Edit is an ordered edit or a snapshot. The record has its Digest instead of its Data.
 type Edit struct {
-	Seq       uint64 `json:"seq"`
-	ClientID  string `json:"client_id,omitzero"`
-	ClientSeq uint64 `json:"client_seq,omitzero"`
-	Subject   string `json:"subject,omitzero"`
-	Data      []byte `json:"data,omitzero"`
-	Digest    string `json:"digest"`
+	Seq       uint64    `json:"seq"`
+	ClientID  string    `json:"client_id,omitzero"`
+	ClientSeq uint64    `json:"client_seq,omitzero"`
+	Subject   string    `json:"subject,omitzero"`
+	Time      time.Time `json:"time,omitzero"`
+	Data      []byte    `json:"data,omitzero"`
+	Digest    string    `json:"digest"`
 }
 
 // Replica is one voter in a location.

@@ -8,19 +8,21 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/bivane/fabric/test/audit/history"
 )
 
 var endpoints = map[history.Kind]struct{ method, pathFormat string }{
-	history.Create:   {http.MethodPut, "/v1/docs/%s"},
-	history.Append:   {http.MethodPost, "/v1/docs/%s/edits"},
-	history.Read:     {http.MethodGet, "/v1/docs/%s"},
-	history.Snapshot: {http.MethodPut, "/v1/docs/%s/snapshot"},
-	history.Locate:   {http.MethodGet, "/v1/docs/%s/location"},
-	history.Move:     {http.MethodPost, "/v1/docs/%s/move"},
-	history.Delete:   {http.MethodDelete, "/v1/docs/%s"},
-	history.Compact:  {http.MethodPost, "/yjs/%s"},
+	history.Create:      {http.MethodPut, "/v1/docs/%s"},
+	history.Append:      {http.MethodPost, "/v1/docs/%s/edits"},
+	history.Read:        {http.MethodGet, "/v1/docs/%s"},
+	history.ReadVersion: {http.MethodGet, "/v1/docs/%s"},
+	history.Snapshot:    {http.MethodPut, "/v1/docs/%s/snapshot"},
+	history.Locate:      {http.MethodGet, "/v1/docs/%s/location"},
+	history.Move:        {http.MethodPost, "/v1/docs/%s/move"},
+	history.Delete:      {http.MethodDelete, "/v1/docs/%s"},
+	history.Compact:     {http.MethodPost, "/yjs/%s"},
 }
 
 func encodeQuery(request operation) string {
@@ -38,6 +40,11 @@ func encodeQuery(request operation) string {
 	if request.KnownSeq > 0 {
 		query.Set("known_seq", fmt.Sprint(request.KnownSeq))
 	}
+	if request.AtSeq > 0 {
+		query.Set("at_seq", fmt.Sprint(request.AtSeq))
+	} else if !request.AtTime.IsZero() {
+		query.Set("at_time", request.AtTime.Format(time.RFC3339Nano))
+	}
 	if request.HasOtherHistory {
 		query.Set("history_id", "1")
 	}
@@ -48,7 +55,7 @@ func encodeQuery(request operation) string {
 		query.Set("is_retry", "true")
 	}
 	switch request.kind {
-	case history.Read:
+	case history.Read, history.ReadVersion:
 		query.Set("after", fmt.Sprint(request.After))
 	case history.Snapshot:
 		query.Set("seq", fmt.Sprint(request.SnapshotSeq))

@@ -53,6 +53,8 @@ type Config struct {
 	TypeScriptCommand []string
 	// MajorityLoss, if set, is injected after the schedule.
 	MajorityLoss MajorityLoss
+	// HasArchive says that the cluster keeps the history of every edit.
+	HasArchive bool
 	// IsRemoved, if set, reports the sites that take no new clients.
 	IsRemoved func(site string) bool
 	Seed      uint64
@@ -114,6 +116,9 @@ func Run(config Config, schedule Schedule) ([]*history.Event, error) {
 		err = errors.Join(err, w.runRevival())
 	}
 	forEachConcurrently(w.listDocuments(), w.readFinalState)
+	if w.HasArchive {
+		forEachConcurrently(w.listDocuments(), w.readEveryEdit)
+	}
 	w.tasks.Wait()
 	return w.recorder.GetEvents(), err
 }
@@ -163,6 +168,9 @@ func (w *workload) startClients(ctx context.Context) {
 	w.startPeriodic(ctx, 200*time.Millisecond, w.appendToMissingDocument)
 	w.startPeriodic(ctx, 200*time.Millisecond, w.sendWithOtherHistory)
 	w.startPeriodic(ctx, 400*time.Millisecond, w.sendLateYjsSnapshot)
+	if w.HasArchive {
+		w.startPeriodic(ctx, 100*time.Millisecond, w.readEarlierVersion)
+	}
 	if w.TokenOfOtherSubject != "" {
 		w.startPeriodic(ctx, 200*time.Millisecond, w.shareClientID)
 		w.startPeriodic(ctx, 200*time.Millisecond, w.appendAfterRefresh)

@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bivane/fabric/internal/archive"
+	"github.com/bivane/fabric/internal/archive/history"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+const (
+	// Every archiveSeedInterval-th seed has an archive, whose store loses, repeats and delays calls until the final check.
+	archiveSeedInterval = 3
+	archiveInterval     = 5 * time.Second
+	// archiveTimeout follows the promised 30 s, and the uploads that were slow when the faults ended.
+	archiveTimeout = archiveInterval + 30*time.Second + maxObjectDelay
+	maxObjectDelay = 20 * time.Second
+)
+
+var objectFaults = world.ObjectFaults{Lost: 0.2, Unconfirmed: 0.2, Slow: 0.1, MaxDelay: maxObjectDelay}
+
+// getArchiveConfig makes archivers of two nodes in three.
+func (c *cluster) getArchiveConfig(node *world.Node) archive.Config {
+	if !c.config.hasArchive || node.Index%3 == 1 {
+		return archive.Config{}
+	}
+	return archive.Config{
+		Store: c.Objects, Interval: archiveInterval, HistoryRetention: archive.DefaultHistoryRetention, DeletedRetention: archive.DefaultDeletedRetention,
+	}
+}
+
+// checkArchive reads the store itself, because a request would make an owner upload what is pending.
+func (c *cluster) checkArchive() {
+	if !c.config.hasArchive || c.hasEnded() {
+		return
+	}
+	first := c.listNodes((*world.Node).IsRunning)[0]
+	if !first.Environment().ClusterVersion.IsFinalized() {
+		return
+	}
+	c.Objects.Faults = world.ObjectFaults{}
+	clusterID := getFabric(first).Membership().ClusterID()
+	for _, d := range c.documents {
+		c.waitUntil("not archived", archiveTimeout, func() error { return d.checkArchivedEdits(clusterID) })
+	}
+}
+
+func (d *document) checkArchivedEdits(clusterID uint64) error {
+	// What was replaced or deleted before the finalization is not archived.
+	isComplete := !d.config.fabric.StartsUnfinalized
+	if d.isDeleted() {
+		if listing, err := history.ListDocument(d.Objects, clusterID, d.id); err != nil || isComplete && !listing.IsDeleted(history.Latest) {
+			return fmt.Errorf("%s has no tombstone", d.id)
+		}
+		return nil
+	}
+	readPage := func(after, seq uint64) *wire.Response {
+		head := &wire.HistoryHead{Seq: seq, AtSeq: &seq, HistoryId: location.GetHistoryID(d.group.Configuration())}
+		return history.AnswerQuery(d.Objects, clusterID, d.id, &wire.HistoryQuery{Read: &wire.HistoryRead{After: after}, Head: head})
+	}
+	for after, lastSeq := uint64(0), d.group.Seq(); after < lastSeq; {
+		endSeq := lastSeq
+		if after == 0 && isComplete {
+			endSeq = 1
+		}
+		response := readPage(after, endSeq)
+		if response.Error != nil || isComplete && response.Page.Snapshot != nil {
+			return fmt.Errorf("the archive lacks an edit of %s from seq %d to %d: %v", d.id, after+1, endSeq, response.Error)
+		}
+		after = max(after, response.Page.Snapshot.GetSeq())
+		for _, edit := range response.Page.Edits {
+			if after++; edit.Seq != after || d.group.FindSeq(edit.ClientId, edit.ClientSeq) != after {
+				d.reportf("wrong archive", "seq %d of %s is not the committed edit", after, d.id)
+			}
+			d.counters["archive.edit"]++
+		}
+	}
+	return nil
+}
