@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/peerclock"
 )
 
 const (
@@ -30,6 +31,8 @@ type sweeper struct {
 	archivers  *archiverSet
 	statistics *Statistics
 	interval   time.Duration
+	// wallTimeAtBoot is from the last comparison with the peers.
+	wallTimeAtBoot time.Time
 }
 
 // deletion is some objects of one document.
@@ -40,7 +43,7 @@ type deletion struct {
 
 func startSweeper(d Dependencies, config Config, archivers *archiverSet, statistics *Statistics) {
 	interval := min(config.HistoryRetention, config.DeletedRetention) / sweepsPerRetention
-	s := &sweeper{d, config, archivers, statistics, min(max(interval, minSweepInterval), maxSweepInterval)}
+	s := &sweeper{Dependencies: d, config: config, archivers: archivers, statistics: statistics, interval: min(max(interval, minSweepInterval), maxSweepInterval)}
 	s.schedulePass(min(s.interval, maxBootDelay))
 }
 
@@ -53,7 +56,7 @@ func (s *sweeper) startPassUnlessPreceded(candidates []*archiver) {
 	case len(candidates) == 0:
 		s.schedulePass(s.interval)
 	case candidates[0].node.Name == s.Env.Self.Name:
-		s.sweepBatch()
+		s.checkClock()
 	default:
 		s.archivers.callArchiver(candidates[0], &wire.ArchiveCall{}, uploadTimeout, func(response *wire.Response) {
 			if response.Error == nil {
@@ -65,9 +68,21 @@ func (s *sweeper) startPassUnlessPreceded(candidates []*archiver) {
 	}
 }
 
+// checkClock starts the pass unless no peer confirms the time. A clock that is far ahead would expire everything.
+func (s *sweeper) checkClock() {
+	retryTimer := s.Env.Clock.AfterFunc(uploadTimeout, func() { s.schedulePass(min(s.interval, maxBootDelay)) })
+	peerclock.MeasureOffset(s.Env, s.Links, func(offset time.Duration) {
+		if retryTimer.IsPending() {
+			retryTimer.Stop()
+			s.wallTimeAtBoot = s.Env.Clock.WallTime().Add(offset - s.Env.Clock.Now())
+			s.sweepBatch()
+		}
+	})
+}
+
 func (s *sweeper) sweepBatch() {
 	cursor, _ := s.Env.Disk.Get(disk.TableNode.Key(sweepCursorName))
-	prefix, now := object.FormatClusterPrefix(s.Membership.ClusterID()), s.Env.Clock.WallTime()
+	prefix, now := object.FormatClusterPrefix(s.Membership.ClusterID()), s.wallTimeAtBoot.Add(s.Env.Clock.Now())
 	var expired, erasable []deletion
 	var nextCursor string
 	var err error

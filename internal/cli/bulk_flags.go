@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -45,13 +46,13 @@ type bulkOutcome struct {
 
 func addBulkFlags(command *cobra.Command) *bulkFlags {
 	flags := &bulkFlags{adminFlags: addAdminFlags(command)}
-	command.Flags().IntVar(&flags.concurrency, "concurrency", 256, "documents in progress at a time")
+	command.Flags().IntVar(&flags.concurrency, "concurrency", 256, "documents in progress at a time; a restore from the archive takes 2048")
 	command.Flags().BoolVar(&flags.json, "json", false, "print JSON")
 	return flags
 }
 
 // newBulkClient returns a client that uses, and keeps open, at most half of the admin port's connections.
-func (f *bulkFlags) newBulkClient(ctx context.Context) (admin.Client, error) {
+func (f *adminFlags) newBulkClient(ctx context.Context) (admin.Client, error) {
 	client, err := f.newClient()
 	if err != nil {
 		return client, err
@@ -68,6 +69,15 @@ func (f *bulkFlags) newBulkClient(ctx context.Context) (admin.Client, error) {
 	return client, nil
 }
 
+// connectNode takes a URL that the cluster has named. The token must not leave without TLS unless the operator's URL has none.
+func (f *adminFlags) connectNode(ctx context.Context, adminURL string) (backup.CallFunc, error) {
+	if strings.HasPrefix(f.url, "https://") && !strings.HasPrefix(adminURL, "https://") {
+		return nil, errors.New("the node does not serve HTTPS")
+	}
+	client, err := (&adminFlags{url: adminURL, token: f.token, caFile: f.caFile}).newBulkClient(ctx)
+	return client.CallMaintenance, err
+}
+
 // runWithProgress runs work, and meanwhile prints its progress to standard error.
 func (f *bulkFlags) runWithProgress(
 	command *cobra.Command, work func(*backup.Cluster) error, describeTotal func(*backup.Progress) string,
@@ -79,7 +89,7 @@ func (f *bulkFlags) runWithProgress(
 	if err != nil {
 		return nil, err
 	}
-	cluster := &backup.Cluster{Call: client.CallMaintenance, Concurrency: f.concurrency}
+	cluster := &backup.Cluster{Call: client.CallMaintenance, Connect: f.connectNode, Concurrency: f.concurrency}
 
 	var printer sync.WaitGroup
 	defer printer.Wait()

@@ -13,6 +13,9 @@ import (
 	"github.com/bivane/fabric/internal/storage/objectstore"
 )
 
+// archiveConcurrency allows thousands of documents a second, each of which takes several round trips between continents.
+const archiveConcurrency = 2048
+
 // archiveFlags are the flags of a restore from the archive.
 type archiveFlags struct{ url, atTime, clusterID string }
 
@@ -60,6 +63,9 @@ func (f *archiveFlags) runRestore(command *cobra.Command, flags *bulkFlags, opti
 	source, err := f.openSource(command)
 	if err != nil {
 		return err
+	}
+	if !command.Flags().Changed("concurrency") {
+		flags.concurrency = archiveConcurrency
 	}
 	var restored backup.ArchiveOutcome
 	describeSkipped := func(*backup.Progress) string {

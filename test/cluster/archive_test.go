@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -44,14 +45,21 @@ func readText(t *testing.T, url string) (text string) {
 	return text
 }
 
+// isArchived reports whether the node at adminURL has no pending upload.
+func isArchived(adminURL string) bool {
+	response, err := http.Get(adminURL + "/metrics")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	return err == nil && strings.Contains(string(metrics), "\nbivane_archive_pending_documents 0\n")
+}
+
 func waitUntilArchived(t *testing.T, nodes map[string]dev.ManifestNode) {
 	waitUntil(t, func(c *assert.CollectT) {
 		for _, node := range nodes {
-			response, err := http.Get(node.AdminURL + "/metrics")
-			require.NoError(c, err)
-			var metrics strings.Builder
-			require.NoError(c, errors.Join(response.Write(&metrics), response.Body.Close()))
-			assert.Contains(c, metrics.String(), "\nbivane_archive_pending_documents 0\n")
+			assert.True(c, isArchived(node.AdminURL), node.Name)
 		}
 	})
 }

@@ -90,6 +90,7 @@ type MaintenanceCall struct {
 	//	*MaintenanceCall_Inspection
 	//	*MaintenanceCall_ListSites
 	//	*MaintenanceCall_Salvage
+	//	*MaintenanceCall_GetClusterId
 	Operation isMaintenanceCall_Operation `protobuf_oneof:"operation"`
 	// The site at which request enters the fabric. Empty means the node's own.
 	EntrySite     string `protobuf:"bytes,5,opt,name=entry_site,json=entrySite,proto3" json:"entry_site,omitempty"`
@@ -177,6 +178,15 @@ func (x *MaintenanceCall) GetSalvage() *Salvage {
 	return nil
 }
 
+func (x *MaintenanceCall) GetGetClusterId() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*MaintenanceCall_GetClusterId); ok {
+			return x.GetClusterId
+		}
+	}
+	return false
+}
+
 func (x *MaintenanceCall) GetEntrySite() string {
 	if x != nil {
 		return x.EntrySite
@@ -206,6 +216,10 @@ type MaintenanceCall_Salvage struct {
 	Salvage *Salvage `protobuf:"bytes,6,opt,name=salvage,proto3,oneof"`
 }
 
+type MaintenanceCall_GetClusterId struct {
+	GetClusterId bool `protobuf:"varint,340,opt,name=get_cluster_id,json=getClusterId,proto3,oneof"`
+}
+
 func (*MaintenanceCall_Request) isMaintenanceCall_Operation() {}
 
 func (*MaintenanceCall_Inspection) isMaintenanceCall_Operation() {}
@@ -213,6 +227,8 @@ func (*MaintenanceCall_Inspection) isMaintenanceCall_Operation() {}
 func (*MaintenanceCall_ListSites) isMaintenanceCall_Operation() {}
 
 func (*MaintenanceCall_Salvage) isMaintenanceCall_Operation() {}
+
+func (*MaintenanceCall_GetClusterId) isMaintenanceCall_Operation() {}
 
 // MaintenanceResult answers a MaintenanceCall.
 type MaintenanceResult struct {
@@ -225,8 +241,10 @@ type MaintenanceResult struct {
 	// For list_sites: why the home shards may not list every document, or empty.
 	ListingGap string         `protobuf:"bytes,5,opt,name=listing_gap,json=listingGap,proto3" json:"listing_gap,omitempty"`
 	Salvage    *SalvageResult `protobuf:"bytes,6,opt,name=salvage,proto3" json:"salvage,omitempty"`
-	// For list_sites.
-	ClusterId     uint64 `protobuf:"fixed64,340,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// For list_sites and get_cluster_id.
+	ClusterId uint64 `protobuf:"fixed64,340,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// For list_sites: an element for each of sites.
+	SiteAdminUrls []*SiteAdminUrls `protobuf:"bytes,341,rep,name=site_admin_urls,json=siteAdminUrls,proto3" json:"site_admin_urls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +328,66 @@ func (x *MaintenanceResult) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *MaintenanceResult) GetSiteAdminUrls() []*SiteAdminUrls {
+	if x != nil {
+		return x.SiteAdminUrls
+	}
+	return nil
+}
+
+// SiteAdminUrls has the admin URLs of a site's nodes, in the order of their ranges.
+type SiteAdminUrls struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Urls          []string               `protobuf:"bytes,2,rep,name=urls,proto3" json:"urls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteAdminUrls) Reset() {
+	*x = SiteAdminUrls{}
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteAdminUrls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteAdminUrls) ProtoMessage() {}
+
+func (x *SiteAdminUrls) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteAdminUrls.ProtoReflect.Descriptor instead.
+func (*SiteAdminUrls) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SiteAdminUrls) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SiteAdminUrls) GetUrls() []string {
+	if x != nil {
+		return x.Urls
+	}
+	return nil
+}
+
 // Inspection finds out whether a group has lost its quorum permanently.
 type Inspection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -323,7 +401,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +413,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +426,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Inspection) GetRecord() *Record {
@@ -382,7 +460,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +472,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +485,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Diagnosis) GetCondition() Condition {
@@ -468,7 +546,7 @@ type Revive struct {
 
 func (x *Revive) Reset() {
 	*x = Revive{}
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +558,7 @@ func (x *Revive) String() string {
 func (*Revive) ProtoMessage() {}
 
 func (x *Revive) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +571,7 @@ func (x *Revive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revive.ProtoReflect.Descriptor instead.
 func (*Revive) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Revive) GetGroupId() uint64 {
@@ -575,7 +653,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +665,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +678,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Salvage) GetNode() *Node {
@@ -647,7 +725,7 @@ type SalvageResult struct {
 
 func (x *SalvageResult) Reset() {
 	*x = SalvageResult{}
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +737,7 @@ func (x *SalvageResult) String() string {
 func (*SalvageResult) ProtoMessage() {}
 
 func (x *SalvageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +750,7 @@ func (x *SalvageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageResult.ProtoReflect.Descriptor instead.
 func (*SalvageResult) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SalvageResult) GetNodes() []*Node {
@@ -724,7 +802,7 @@ type UnregisteredReplica struct {
 
 func (x *UnregisteredReplica) Reset() {
 	*x = UnregisteredReplica{}
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +814,7 @@ func (x *UnregisteredReplica) String() string {
 func (*UnregisteredReplica) ProtoMessage() {}
 
 func (x *UnregisteredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_maintenance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +827,7 @@ func (x *UnregisteredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnregisteredReplica.ProtoReflect.Descriptor instead.
 func (*UnregisteredReplica) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_maintenance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnregisteredReplica) GetKey() string {
@@ -784,7 +862,7 @@ var File_bivane_wire_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
-	" bivane/wire/v1/maintenance.proto\x12\x0ebivane.wire.v1\x1a\x19bivane/disk/v1/disk.proto\x1a\x1dbivane/wire/v1/location.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1cbivane/wire/v1/request.proto\"\x98\x02\n" +
+	" bivane/wire/v1/maintenance.proto\x12\x0ebivane.wire.v1\x1a\x19bivane/disk/v1/disk.proto\x1a\x1dbivane/wire/v1/location.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1cbivane/wire/v1/request.proto\"\xc1\x02\n" +
 	"\x0fMaintenanceCall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.bivane.wire.v1.RequestH\x00R\arequest\x12<\n" +
@@ -793,10 +871,11 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"inspection\x12\x1f\n" +
 	"\n" +
 	"list_sites\x18\x04 \x01(\bH\x00R\tlistSites\x123\n" +
-	"\asalvage\x18\x06 \x01(\v2\x17.bivane.wire.v1.SalvageH\x00R\asalvage\x12\x1d\n" +
+	"\asalvage\x18\x06 \x01(\v2\x17.bivane.wire.v1.SalvageH\x00R\asalvage\x12'\n" +
+	"\x0eget_cluster_id\x18\xd4\x02 \x01(\bH\x00R\fgetClusterId\x12\x1d\n" +
 	"\n" +
 	"entry_site\x18\x05 \x01(\tR\tentrySiteB\v\n" +
-	"\toperation\"\xb5\x02\n" +
+	"\toperation\"\xfd\x02\n" +
 	"\x11MaintenanceResult\x124\n" +
 	"\bresponse\x18\x01 \x01(\v2\x18.bivane.wire.v1.ResponseR\bresponse\x127\n" +
 	"\tdiagnosis\x18\x02 \x01(\v2\x19.bivane.wire.v1.DiagnosisR\tdiagnosis\x12\x14\n" +
@@ -806,7 +885,11 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"listingGap\x127\n" +
 	"\asalvage\x18\x06 \x01(\v2\x1d.bivane.wire.v1.SalvageResultR\asalvage\x12\x1e\n" +
 	"\n" +
-	"cluster_id\x18\xd4\x02 \x01(\x06R\tclusterId\"T\n" +
+	"cluster_id\x18\xd4\x02 \x01(\x06R\tclusterId\x12F\n" +
+	"\x0fsite_admin_urls\x18\xd5\x02 \x03(\v2\x1d.bivane.wire.v1.SiteAdminUrlsR\rsiteAdminUrls\"7\n" +
+	"\rSiteAdminUrls\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04urls\x18\x02 \x03(\tR\x04urls\"T\n" +
 	"\n" +
 	"Inspection\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x16\n" +
@@ -870,43 +953,45 @@ func file_bivane_wire_v1_maintenance_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_maintenance_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_wire_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_bivane_wire_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_bivane_wire_v1_maintenance_proto_goTypes = []any{
 	(Condition)(0),              // 0: bivane.wire.v1.Condition
 	(*MaintenanceCall)(nil),     // 1: bivane.wire.v1.MaintenanceCall
 	(*MaintenanceResult)(nil),   // 2: bivane.wire.v1.MaintenanceResult
-	(*Inspection)(nil),          // 3: bivane.wire.v1.Inspection
-	(*Diagnosis)(nil),           // 4: bivane.wire.v1.Diagnosis
-	(*Revive)(nil),              // 5: bivane.wire.v1.Revive
-	(*Salvage)(nil),             // 6: bivane.wire.v1.Salvage
-	(*SalvageResult)(nil),       // 7: bivane.wire.v1.SalvageResult
-	(*UnregisteredReplica)(nil), // 8: bivane.wire.v1.UnregisteredReplica
-	(*Request)(nil),             // 9: bivane.wire.v1.Request
-	(*Response)(nil),            // 10: bivane.wire.v1.Response
-	(*Record)(nil),              // 11: bivane.wire.v1.Record
-	(*Node)(nil),                // 12: bivane.wire.v1.Node
-	(*KeyValue)(nil),            // 13: bivane.wire.v1.KeyValue
-	(*ReplicaState)(nil),        // 14: bivane.disk.v1.ReplicaState
+	(*SiteAdminUrls)(nil),       // 3: bivane.wire.v1.SiteAdminUrls
+	(*Inspection)(nil),          // 4: bivane.wire.v1.Inspection
+	(*Diagnosis)(nil),           // 5: bivane.wire.v1.Diagnosis
+	(*Revive)(nil),              // 6: bivane.wire.v1.Revive
+	(*Salvage)(nil),             // 7: bivane.wire.v1.Salvage
+	(*SalvageResult)(nil),       // 8: bivane.wire.v1.SalvageResult
+	(*UnregisteredReplica)(nil), // 9: bivane.wire.v1.UnregisteredReplica
+	(*Request)(nil),             // 10: bivane.wire.v1.Request
+	(*Response)(nil),            // 11: bivane.wire.v1.Response
+	(*Record)(nil),              // 12: bivane.wire.v1.Record
+	(*Node)(nil),                // 13: bivane.wire.v1.Node
+	(*KeyValue)(nil),            // 14: bivane.wire.v1.KeyValue
+	(*ReplicaState)(nil),        // 15: bivane.disk.v1.ReplicaState
 }
 var file_bivane_wire_v1_maintenance_proto_depIdxs = []int32{
-	9,  // 0: bivane.wire.v1.MaintenanceCall.request:type_name -> bivane.wire.v1.Request
-	3,  // 1: bivane.wire.v1.MaintenanceCall.inspection:type_name -> bivane.wire.v1.Inspection
-	6,  // 2: bivane.wire.v1.MaintenanceCall.salvage:type_name -> bivane.wire.v1.Salvage
-	10, // 3: bivane.wire.v1.MaintenanceResult.response:type_name -> bivane.wire.v1.Response
-	4,  // 4: bivane.wire.v1.MaintenanceResult.diagnosis:type_name -> bivane.wire.v1.Diagnosis
-	7,  // 5: bivane.wire.v1.MaintenanceResult.salvage:type_name -> bivane.wire.v1.SalvageResult
-	11, // 6: bivane.wire.v1.Inspection.record:type_name -> bivane.wire.v1.Record
-	0,  // 7: bivane.wire.v1.Diagnosis.condition:type_name -> bivane.wire.v1.Condition
-	12, // 8: bivane.wire.v1.Salvage.node:type_name -> bivane.wire.v1.Node
-	12, // 9: bivane.wire.v1.SalvageResult.nodes:type_name -> bivane.wire.v1.Node
-	8,  // 10: bivane.wire.v1.SalvageResult.replicas:type_name -> bivane.wire.v1.UnregisteredReplica
-	13, // 11: bivane.wire.v1.SalvageResult.values:type_name -> bivane.wire.v1.KeyValue
-	14, // 12: bivane.wire.v1.UnregisteredReplica.state:type_name -> bivane.disk.v1.ReplicaState
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 0: bivane.wire.v1.MaintenanceCall.request:type_name -> bivane.wire.v1.Request
+	4,  // 1: bivane.wire.v1.MaintenanceCall.inspection:type_name -> bivane.wire.v1.Inspection
+	7,  // 2: bivane.wire.v1.MaintenanceCall.salvage:type_name -> bivane.wire.v1.Salvage
+	11, // 3: bivane.wire.v1.MaintenanceResult.response:type_name -> bivane.wire.v1.Response
+	5,  // 4: bivane.wire.v1.MaintenanceResult.diagnosis:type_name -> bivane.wire.v1.Diagnosis
+	8,  // 5: bivane.wire.v1.MaintenanceResult.salvage:type_name -> bivane.wire.v1.SalvageResult
+	3,  // 6: bivane.wire.v1.MaintenanceResult.site_admin_urls:type_name -> bivane.wire.v1.SiteAdminUrls
+	12, // 7: bivane.wire.v1.Inspection.record:type_name -> bivane.wire.v1.Record
+	0,  // 8: bivane.wire.v1.Diagnosis.condition:type_name -> bivane.wire.v1.Condition
+	13, // 9: bivane.wire.v1.Salvage.node:type_name -> bivane.wire.v1.Node
+	13, // 10: bivane.wire.v1.SalvageResult.nodes:type_name -> bivane.wire.v1.Node
+	9,  // 11: bivane.wire.v1.SalvageResult.replicas:type_name -> bivane.wire.v1.UnregisteredReplica
+	14, // 12: bivane.wire.v1.SalvageResult.values:type_name -> bivane.wire.v1.KeyValue
+	15, // 13: bivane.wire.v1.UnregisteredReplica.state:type_name -> bivane.disk.v1.ReplicaState
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_maintenance_proto_init() }
@@ -923,6 +1008,7 @@ func file_bivane_wire_v1_maintenance_proto_init() {
 		(*MaintenanceCall_Inspection)(nil),
 		(*MaintenanceCall_ListSites)(nil),
 		(*MaintenanceCall_Salvage)(nil),
+		(*MaintenanceCall_GetClusterId)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -930,7 +1016,7 @@ func file_bivane_wire_v1_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_maintenance_proto_rawDesc), len(file_bivane_wire_v1_maintenance_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

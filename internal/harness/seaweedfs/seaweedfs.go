@@ -33,7 +33,7 @@ func getExecutable() string {
 }
 
 // Start runs a server until the end of the test, sets its credentials in the environment, and returns the URL of a prefix in its bucket.
-func Start(t *testing.T) (archiveURL string) {
+func Start(t testing.TB) (archiveURL string) {
 	portFlags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
 	ports, err := launcher.ReservePorts(len(portFlags))
 	require.NoError(t, err)

@@ -327,6 +327,20 @@ func TestExpiryKeepsEveryStateWithinTheRetention(t *testing.T) {
 	require.EqualValues(t, 2, c.Submit(c.Nodes()[0], id, newAppendRequest(newAppend(2, "e2"))).Acks[0].FirstSeq)
 }
 
+func TestArchiverWithAWrongClockExpiresNothingEarly(t *testing.T) {
+	const retention = 20 * time.Minute
+	c := newArchivingCluster(t, retention)
+	for _, node := range c.getSiteNodes(archiverSiteIndexes[0]) {
+		node.Do(func() { node.Environment().Clock.SetWallTime(node.Environment().Clock.WallTime().Add(time.Hour)) })
+	}
+	for seq := uint64(1); seq <= 2; seq++ {
+		c.appendEdits(0, seq, "a")
+		c.writeSnapshot(seq, "S")
+		c.RunFor(retention / 8)
+	}
+	require.Equal(t, []string{"a"}, c.readAtSeq(1))
+}
+
 func TestDeletionHidesTheHistoryAndErasesItLater(t *testing.T) {
 	const retention = 2 * time.Minute
 	c := newArchivingCluster(t, retention)

@@ -40,14 +40,17 @@ var (
 
 // Cluster is the target of one command.
 type Cluster struct {
-	// Call sends one step. An error means that the node cannot be used, and ends the command.
-	Call func(context.Context, *wire.MaintenanceCall) (*wire.MaintenanceResult, error)
+	// Call reaches the node that the operator has named. Its error ends the command.
+	Call CallFunc
+	// Connect, unless it is nil, lets a restore use the other nodes too.
+	Connect func(ctx context.Context, adminURL string) (CallFunc, error)
 	// Concurrency is the number of documents in progress at a time.
 	Concurrency int
 	Progress    Progress
 
-	mutex    sync.Mutex
-	failures []string
+	entryNodes entryNodes
+	mutex      sync.Mutex
+	failures   []string
 	// hasListingGap is set once a failure says that documents may be missing.
 	hasListingGap atomic.Bool
 }
@@ -79,7 +82,7 @@ func (c *Cluster) submitRequest(ctx context.Context, entrySite, key string, requ
 	overloadDeadline := time.Now().Add(overloadTimeout)
 	for deadline := time.Now().Add(retryTimeout); ; {
 		startedAt := time.Now()
-		result, err := c.Call(ctx, call)
+		result, err := c.sendCall(ctx, call)
 		if err != nil {
 			return nil, callError{err}
 		}

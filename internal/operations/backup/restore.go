@@ -44,6 +44,7 @@ func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options Res
 	if err != nil {
 		return err
 	}
+	defer c.connectEntryNodes(ctx, listed)()
 	restores, ctx := errgroup.WithContext(ctx)
 	restores.SetLimit(c.Concurrency)
 	memory := semaphore.NewWeighted(maxPendingBytes)

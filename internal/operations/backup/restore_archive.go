@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +25,7 @@ import (
 	"github.com/bivane/fabric/internal/security/auth"
 )
 
-// An object has about a mebibyte at most, so the objects of the documents in progress bound the command's memory.
+// An object has about a mebibyte at most, so the objects of the documents that are being read bound the command's memory.
 // One document counts as maxDocumentObjectCount at most, which is the size of the largest.
 const maxPendingObjectCount, maxDocumentObjectCount = 1024, 256
 
@@ -72,6 +73,7 @@ func (c *Cluster) RestoreArchive(ctx context.Context, source ArchiveSource, opti
 	if err := r.chooseClusters(listed.ClusterId); err != nil {
 		return err
 	}
+	defer c.connectEntryNodes(ctx, listed)()
 	restores, ctx := errgroup.WithContext(ctx)
 	restores.SetLimit(c.Concurrency)
 	objects := semaphore.NewWeighted(maxPendingObjectCount)
@@ -84,8 +86,9 @@ func (c *Cluster) RestoreArchive(ctx context.Context, source ArchiveSource, opti
 			return err
 		}
 		restores.Go(func() error {
-			defer objects.Release(weight)
-			return c.recordFailure(location.DocumentKey(documentID), r.restoreListed(ctx, documentID, own, other))
+			task := documentTask{r, sync.OnceFunc(func() { objects.Release(weight) })}
+			defer task.releaseObjects()
+			return c.recordFailure(location.DocumentKey(documentID), task.restoreListed(ctx, documentID, own, other))
 		})
 		return nil
 	})
@@ -189,8 +192,15 @@ func (r *archiveRestore) scanDocuments(visit func(documentID string, own, other 
 	return nil
 }
 
+// documentTask restores one document.
+type documentTask struct {
+	*archiveRestore
+	// releaseObjects ends the document's share of maxPendingObjectCount.
+	releaseObjects func()
+}
+
 // restoreListed takes the document's listings, of which one may be nil.
-func (r *archiveRestore) restoreListed(ctx context.Context, documentID string, own, other *history.Listing) error {
+func (r documentTask) restoreListed(ctx context.Context, documentID string, own, other *history.Listing) error {
 	if own.IsDeleted(r.TimeMs) || own == nil && other.IsDeleted(r.TimeMs) {
 		return r.restoreTombstone(ctx, documentID)
 	}
@@ -221,12 +231,13 @@ func (r *archiveRestore) restoreListed(ctx context.Context, documentID string, o
 }
 
 // checkPresence reports whether the cluster has the document of its own listing, in which case it has at least the archive's latest state.
-func (r *archiveRestore) checkPresence(ctx context.Context, own *history.Listing) (bool, error) {
+func (r documentTask) checkPresence(ctx context.Context, own *history.Listing) (bool, error) {
 	if r.options.AddedPrefix != "" || r.TimeMs != history.Latest {
 		return false, nil
 	}
 	read := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{Limit: new(uint32(0))}}}
-	switch response, err := r.submitRequest(ctx, "", location.DocumentKey(own.DocumentID), read); {
+	site := chooseSite(&archive.Document{Id: own.DocumentID}, r.sites)
+	switch response, err := r.submitRequest(ctx, site, location.DocumentKey(own.DocumentID), read); {
 	case client.GetErrorCode(err) == protocol.CodeDeleted:
 		r.outcome.DeletedCount.Add(1)
 		return true, nil
@@ -243,8 +254,9 @@ func (r *archiveRestore) checkPresence(ctx context.Context, own *history.Listing
 }
 
 // restoreTombstone reserves no new ID, which the restore of an earlier time may need.
-func (r *archiveRestore) restoreTombstone(ctx context.Context, documentID string) error {
+func (r documentTask) restoreTombstone(ctx context.Context, documentID string) error {
 	r.outcome.DeletedCount.Add(1)
+	r.releaseObjects()
 	switch {
 	case r.options.AddedPrefix == "":
 		return r.newDocumentRestore(&archive.Document{Id: documentID, Deleted: true}, r.sites, r.runID).writeAndVerify(ctx)
@@ -255,7 +267,7 @@ func (r *archiveRestore) restoreTombstone(ctx context.Context, documentID string
 	}
 }
 
-func (r *archiveRestore) restoreListing(ctx context.Context, listing *history.Listing) error {
+func (r documentTask) restoreListing(ctx context.Context, listing *history.Listing) error {
 	archived, err := readArchivedDocument(ctx, listing, r.TimeMs)
 	switch {
 	case errors.Is(err, history.ErrNotCreated) && !slices.Contains(r.options.DocumentIDs, listing.DocumentID):
@@ -267,12 +279,13 @@ func (r *archiveRestore) restoreListing(ctx context.Context, listing *history.Li
 	}
 }
 
-func (r *archiveRestore) writeDocument(ctx context.Context, document *archive.Document) error {
+func (r documentTask) writeDocument(ctx context.Context, document *archive.Document) error {
 	weight := int64(min(document.SizeVT(), maxPendingBytes))
 	if err := r.nodeMemory.Acquire(ctx, weight); err != nil {
 		return callError{err}
 	}
 	defer r.nodeMemory.Release(weight)
+	r.releaseObjects()
 	document.Id = r.options.AddedPrefix + document.Id
 	return r.restoreDocument(ctx, document, r.sites, r.runID)
 }

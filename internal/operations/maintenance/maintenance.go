@@ -71,6 +71,8 @@ func (e *Executor) runCall(call *wire.MaintenanceCall, done func(*wire.Maintenan
 		return
 	}
 	switch {
+	case call.GetGetClusterId():
+		done(&wire.MaintenanceResult{ClusterId: e.Membership.ClusterID()})
 	case call.GetListSites():
 		e.listSites(done)
 	case call.GetSalvage() != nil:
@@ -81,13 +83,18 @@ func (e *Executor) runCall(call *wire.MaintenanceCall, done func(*wire.Maintenan
 		})
 	case call.GetRequest().GetRead() != nil:
 		e.Cache.ReadForBackup(call.Key, call.GetRequest(), respond)
-	case call.EntrySite == "":
+	case call.EntrySite == "" || call.EntrySite == e.Env.Self.Site && e.isRouter(call.Key):
 		e.submitAtOwner(call, respond)
 	case call.GetRequest().GetRestore().SizeVT() > maxRelayedPartBytes:
 		e.submitLargePart(call, respond)
 	default:
 		e.submitAtSite(call, respond)
 	}
+}
+
+func (e *Executor) isRouter(key string) bool {
+	peer := e.Overlay.RouterPeer(location.Position(key))
+	return peer != nil && peer.IsSelf()
 }
 
 func (e *Executor) submitAtOwner(call *wire.MaintenanceCall, done func(*wire.Response)) {
@@ -114,7 +121,7 @@ func (e *Executor) submitLargePart(call *wire.MaintenanceCall, done func(*wire.R
 
 func validateCall(call *wire.MaintenanceCall) error {
 	switch inspection := call.GetInspection(); {
-	case call.GetListSites() || call.GetSalvage() != nil:
+	case call.GetListSites() || call.GetGetClusterId() || call.GetSalvage() != nil:
 		return nil
 	case !location.IsValidKey(call.Key):
 		return fmt.Errorf("key %.64q names no document and no home shard", call.Key)
@@ -146,7 +153,11 @@ func (e *Executor) listSites(done func(*wire.MaintenanceResult)) {
 		result := &wire.MaintenanceResult{WireVersion: link.WireVersion, ClusterId: e.Membership.ClusterID()}
 		for _, site := range sites {
 			if site.CanHost(overlay.Constraints{}) {
-				result.Sites = append(result.Sites, site.Name())
+				urls := &wire.SiteAdminUrls{Site: site.Name()}
+				for _, node := range site.Nodes() {
+					urls.Urls = append(urls.Urls, node.AdminURL)
+				}
+				result.Sites, result.SiteAdminUrls = append(result.Sites, site.Name()), append(result.SiteAdminUrls, urls)
 			}
 		}
 		e.awaitReregistration(func(err error) {
