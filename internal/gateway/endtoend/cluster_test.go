@@ -87,8 +87,10 @@ func requireReply(t testing.TB, node *launcher.Node, methodAndPath, body string,
 	require.NoError(t, json.Unmarshal([]byte(expectedFields), &expected))
 	edits, _ := actual.fields["edits"].([]any)
 	for _, edit := range edits {
-		require.Regexp(t, `^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z$`, edit.(map[string]any)["time"])
-		delete(edit.(map[string]any), "time")
+		if editTime, hasTime := edit.(map[string]any)["time"]; hasTime { // edits of earlier releases have none
+			require.Regexp(t, `^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z$`, editTime)
+			delete(edit.(map[string]any), "time")
+		}
 	}
 	require.Subset(t, actual.fields, expected, methodAndPath)
 	return actual

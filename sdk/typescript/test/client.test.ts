@@ -71,7 +71,9 @@ test("never delivers a page with a gap, and resumes before it", async () => {
     page: {
       ...POSITION,
       seq: 3,
-      edits: [{ seq, clientId: "other", clientSeq: seq, subject: "", data: new Uint8Array() }],
+      edits: [
+        { seq, clientId: "other", clientSeq: seq, subject: "", timeMs: 0, data: new Uint8Array() },
+      ],
     },
   });
   node.answerMessage = ({ open }) => [
@@ -101,7 +103,14 @@ test("ends a session that has more edits than its document, as after a restore",
 
 test("readAll ends when the document becomes shorter, as after a revival", async () => {
   const node = await MockNode.start("paris");
-  const edit = { seq: 1, clientId: "other", clientSeq: 1, subject: "", data: new Uint8Array() };
+  const edit = {
+    seq: 1,
+    clientId: "other",
+    clientSeq: 1,
+    subject: "",
+    timeMs: 0,
+    data: new Uint8Array(),
+  };
   node.answerMessage = ({ request }) => {
     const content = request?.read?.after ? { seq: 1, edits: [] } : { seq: 3, edits: [edit] };
     return [{ response: { ...EMPTY_RESPONSE, page: { ...POSITION, ...content } } }];
