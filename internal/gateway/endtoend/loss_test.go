@@ -118,6 +118,8 @@ func TestLostDocumentsAreReportedAndThenRestoredOrDeleted(t *testing.T) {
 	require.Regexp(t, `"lost_count": *2`, runCommand(t, cluster, "backup", filepath.Join(directory, "after"), "--json"))
 
 	runCommand(t, cluster, "restore", filepath.Join(directory, "before"), "--document=restored")
+	// Only an operator's restore replaces a lost document.
+	require.Contains(t, requireReply(t, others[1], "PUT /v1/docs/deleted?copy_from=restored", "", 503, `{}`).fields["detail"], "the document is lost")
 	ack := requireReply(t, others[1], "POST /v1/docs/restored/edits", "c", 200, `{"seq": 2}`)
 	require.NotEqual(t, historyID, ack.fields["history_id"])
 	requireReply(t, others[2], "DELETE /v1/docs/deleted", "", 204, `{}`)

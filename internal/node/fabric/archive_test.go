@@ -16,6 +16,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/operations"
 	"github.com/bivane/fabric/internal/operations/backup"
 )
 
@@ -281,6 +282,20 @@ func TestArchiveAddsADocumentThatWasCompactedBeforeItExisted(t *testing.T) {
 	for index := 1; index <= pagedClientCount; index += 41 {
 		c.requireCopiedWindow(makeLongClientID("m", index), 1)
 	}
+}
+
+func TestArchiveStartsWithTheFinalizationOfAnUpgrade(t *testing.T) {
+	t.Parallel()
+	config := archive.Config{Interval: archiveInterval, HistoryRetention: longRetention, DeletedRetention: longRetention}
+	c := startSites(&cluster{t: t, archiveConfig: config, startsUnfinalized: true}, 2*sitesPerArea, farRTT)
+	c.appendEdits(0, 1, "a", "b")
+	c.RunFor(time.Minute)
+	require.Empty(t, c.Objects.ListKeys())
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, c.submitHistoryRead(&wire.HistoryRead{ListsVersions: true}).Error.GetCode())
+
+	require.NoError(t, runOperation(c, func(manager *operations.Manager, done func(error)) { manager.FinalizeUpgrade(done) }))
+	c.RunFor(10 * time.Minute)
+	c.requireRestored(history.Latest, "a", "b")
 }
 
 func TestArchiveHasLargeSnapshotsAndEdits(t *testing.T) {
