@@ -24,3 +24,17 @@ A frame cost about 250 µs, because it wakes two sleeping processes.
 - A digest to all peers every 5 s during a burst: with a request and an answer for each, 12 frames a second. One peer in turn costs 3, and also reaches the 5% of nodes that no fixed link leads to.
 - Answering only input that has grown since the last notice: each notice is new input, so the loop would not end.
 - Counting the redials of watched peers against the limit of 8: with 50 unreachable peers, one that returns would wait for 30 s.
+
+## A region's crash and return
+
+With the changes above, on an idle machine: 909 nodes form on 16 cores, where the build before them had not after 170 s. The return of Europe then collapsed there, and took 15 s with 3 false failovers on 28 cores.
+2,464 nodes did not form on 32 cores: after 235 s they had used 7,123 s of CPU time and 101 GB.
+
+Probes and dials by caller, with 219 nodes of which 69 crash:
+
+| caller | a second | change |
+|---|---|---|
+| Isolation checks, one for each failed dial | 2,070 probes | A failed dial starts none in the 75 ms after a check has passed |
+| Redials of suspected peers that nothing waits for | 1,270 handshakes | A new boot in the cluster state ends such a suspicion, as if the peer had never been contacted |
+| Prompt redials | 1,690, which the kernel refuses | None |
+| Hellos that announce the end of a recovery | 1,900 | None. Placement reads that flag of unwatched peers too |

@@ -198,7 +198,10 @@ func (t *bootTracker) dialNewBoot() {
 	if c := p.control; c != nil && !c.isEstablished() && c.address != p.node.Address {
 		c.closeConnection(errRestarted)
 	}
-	if p.IsSuspected() {
+	if p.IsSuspected() && !p.dialler.isDemanded() && len(p.connections.all) == 0 {
+		// A returning region would otherwise get a handshake from every node that has noticed its failure (I10).
+		p.monitor.ForgetFailure()
+	} else if p.IsSuspected() {
 		p.dialler.redialTimer.Stop()
 		p.dialler.scheduleRedial()
 	} else if p.watchCount > 0 || p.prober.needsUpdate() {

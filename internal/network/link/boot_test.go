@@ -41,6 +41,23 @@ func TestChangedAddressIsLearnedFromAThirdNode(t *testing.T) {
 	})
 }
 
+func TestNewBootThatNothingWaitsForEndsItsSuspicionWithoutADial(t *testing.T) {
+	n, a, old := startPair(t)
+	old.crash()
+	n.runFor(time.Second)
+	require.Error(t, a.runCall(old))
+	third := n.startNode("c")
+	n.runFor(5 * time.Second)
+	require.True(t, a.getLink(old).IsSuspected())
+	b := old.startCopyAt("b:2")
+	require.NoError(t, b.runCall(third))
+	require.NoError(t, third.runCall(a))
+	require.False(t, a.getLink(old).IsSuspected())
+	n.runFor(10 * time.Second)
+	require.False(t, a.getLink(old).IsConnected())
+	require.NoError(t, a.runCall(b))
+}
+
 func TestReplyNeverReachesAnotherBoot(t *testing.T) {
 	for _, isRestartKnown := range []bool{false, true} {
 		n := newNetwork(t, 1)

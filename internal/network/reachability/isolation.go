@@ -3,10 +3,17 @@ package reachability
 import (
 	"slices"
 	"time"
+
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
-// isolationSampleSize is the number of failure domains that must be silent for isolation.
-const isolationSampleSize = 5
+const (
+	// isolationSampleSize is the number of failure domains that must be silent for isolation.
+	isolationSampleSize = 5
+	// isolationCheckPause follows a check that has found no isolation, so that a failed region does not cause one for each
+	// failed dial. An isolation that starts after the check makes no peer overdue sooner.
+	isolationCheckPause = timeouts.ProbeDelay
+)
 
 // isolationCheck distinguishes a failed peer from a failure of this site's own network.
 type isolationCheck struct {
@@ -14,6 +21,7 @@ type isolationCheck struct {
 	sample []*Monitor
 	// startedEarly means that the first peer of sample was only overdue when the check started.
 	startedEarly bool
+	pausedUntil  time.Duration
 }
 
 // MayBeIsolated reports that peers in several other failure domains were probed, and all are overdue.
@@ -42,7 +50,7 @@ func (t *Tracker) isInOtherDomain(peer *Monitor) bool {
 
 // StartIsolationCheck probes the peers that can answer soonest, after silent has failed to answer.
 func (t *Tracker) StartIsolationCheck(silent *Monitor) {
-	if len(t.isolation.sample) > 1 || !t.isInOtherDomain(silent) {
+	if len(t.isolation.sample) > 1 || !t.isInOtherDomain(silent) || !silent.link.IsConnected() && t.env.Clock.Now() < t.isolation.pausedUntil {
 		return
 	}
 	sample := []*Monitor{silent}
@@ -53,7 +61,7 @@ func (t *Tracker) StartIsolationCheck(silent *Monitor) {
 		}
 		sample = append(sample, next)
 	}
-	t.isolation = isolationCheck{sample, !silent.IsSuspected()}
+	t.isolation = isolationCheck{sample: sample, startedEarly: !silent.IsSuspected()}
 	for _, peer := range sample[1:] {
 		peer.link.Probe()
 	}
@@ -74,7 +82,7 @@ func (t *Tracker) findNearestPeer(sample []*Monitor) (nearest *Monitor) {
 
 func (t *Tracker) endIsolationCheck(responsive *Monitor) {
 	if t.isolation.sample != nil && t.isInOtherDomain(responsive) {
-		t.isolation.sample = nil
+		t.isolation = isolationCheck{pausedUntil: t.env.Clock.Now() + isolationCheckPause}
 	}
 }
 

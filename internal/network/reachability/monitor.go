@@ -172,6 +172,9 @@ func (m *Monitor) MarkSuspected(cause error) {
 	m.setState(Suspected, m.isDiskStalled)
 }
 
+// ForgetFailure treats the peer as one that was never contacted. It is for a new boot that nothing waits for.
+func (m *Monitor) ForgetFailure() { m.setState(Responsive, false) }
+
 // SetDiskStalled takes what the peer says of its disk.
 func (m *Monitor) SetDiskStalled(isStalled bool) { m.setState(m.state, isStalled) }
 
