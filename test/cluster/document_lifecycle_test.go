@@ -31,7 +31,7 @@ const (
 	// lifecycleConcurrency is the number of documents in flight, as in the bench's check of P5.
 	lifecycleConcurrency = 2048
 	// unloadDuration is the time after its last session in which every replica of a document is closed.
-	unloadDuration  = 28 * time.Second
+	unloadDuration  = 30 * time.Second
 	profileDuration = 3 * time.Second
 )
 
@@ -164,6 +164,8 @@ func BenchmarkStoredLifecycle(b *testing.B) {
 		time.Sleep(unloadDuration)
 	})
 
+	// On a node with any traffic, a sync soon follows the writes of a close.
+	require.NoError(b, sendWithRetries(b.Context(), http.MethodPost, l.nodes[0].ClientURL+"/v1/docs/open/edits", "edit", nil))
 	require.NoError(b, l.nodes[0].CutPower())
 	time.Sleep(2 * time.Second)
 	l.measureStep("restart", func() {

@@ -148,6 +148,7 @@ func (c *Catalog) indexEntry(e *entry, state *wire.ReplicaState) {
 		c.counts.Recovering--
 	}
 	e.hash, e.flags = computeHash(e.getKey(), state), e.flags&flagPinned|computeFlags(state)
+	e.openDuties = GetOpenDuties(e.getKey(), state)
 	if c.IsRecovering(state) {
 		e.flags |= flagRecovering
 		c.counts.Recovering++

@@ -19,6 +19,8 @@ type entry struct {
 	placement *Placement
 	keyLength uint32
 	flags     entryFlags
+	// openDuties is the result of GetOpenDuties.
+	openDuties uint8
 }
 
 // entryFlags lets a sweep skip a replica without decoding its state.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"math"
+
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -33,6 +35,27 @@ func MayBeDisplaced(state *wire.ReplicaState) bool {
 // dormant, when no comparison covered it.
 func MayHaveMissedRemoval(state *wire.ReplicaState) bool {
 	return !location.HasVoter(state.Record.Configuration, state.ReplicaId) || state.Commit == 1
+}
+
+// GetOpenDuties returns a mask of the wire.Duty values that the replica of key with state may have pending, enabled or not. Any
+// entry of its tail may be a change. state may be nil.
+func GetOpenDuties(key string, state *wire.ReplicaState) uint8 {
+	switch configuration := state.GetRecord().GetConfiguration(); {
+	case configuration == nil || configuration.Deleted || location.IsShardKey(key):
+		return 0
+	case state.HasTail || state.SettledGeneration != configuration.Generation:
+		return math.MaxUint8
+	default:
+		return ^uint8(state.SettledDuties)
+	}
+}
+
+// FindOpenDuties is GetOpenDuties for the stored state of key, which it does not decode.
+func (c *Catalog) FindOpenDuties(key string) uint8 {
+	if found := c.entries.findEntry(key); found != nil {
+		return found.openDuties
+	}
+	return 0
 }
 
 func computeFlags(state *wire.ReplicaState) (flags entryFlags) {

@@ -3,6 +3,7 @@ package duty
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -18,7 +19,7 @@ const (
 	followerDelay, maxDoublingCount = time.Minute, 6
 	// maxItemCount bounds the backlog. A scan of the catalog finds the other replicas when half of it is free.
 	maxItemCount = 1 << 16
-	// A step visits or scans up to stepSize replicas.
+	// A step visits up to stepSize replicas.
 	stepSize  = 256
 	stepPause = 10 * time.Millisecond
 	// maxWakeCount bounds the groups that are woken in a second.
@@ -34,8 +35,8 @@ type backlog struct {
 	// queue has the values of items, in the order of visitAt.
 	queue []*item
 	timer *host.Timer
-	// A scan continues at scanKey if isScanning is set. needsScan is set if a replica may be missing before that key.
-	scanKey               string
+	// A scan continues at cursor if isScanning is set. needsScan is set if a replica may be missing before that.
+	cursor                catalog.Cursor
 	isScanning, needsScan bool
 	wakeCount             int
 }
@@ -45,6 +46,8 @@ type item struct {
 	pendingSince, visitAt time.Duration
 	// followerSince starts followerDelay.
 	followerSince time.Duration
+	// owner is the node of the last owner, or nil until a visit has decoded the current state.
+	owner         *link.Peer
 	doublingCount uint8
 	// closedMask has the pending duties at the last visit, if the replica was then the owner of a closed document.
 	closedMask uint32
@@ -55,21 +58,14 @@ func (b *backlog) start(scheduler *Scheduler, links *link.Manager) {
 	scheduler.engine.Catalog().OnWrite = b.reviewState
 }
 
-// getPendingMask returns the enabled duties that the replica with state may have. Any entry of its tail may be a change.
-func (b *backlog) getPendingMask(state *wire.ReplicaState) uint32 {
-	switch configuration := state.GetRecord().GetConfiguration(); {
-	case configuration == nil || configuration.Deleted:
-		return 0
-	case state.HasTail || state.SettledGeneration != configuration.Generation:
-		return b.scheduler.enabledMask
-	default:
-		return b.scheduler.enabledMask &^ state.SettledDuties
-	}
+// selectEnabled takes a result of catalog.GetOpenDuties.
+func (b *backlog) selectEnabled(openDuties uint8) uint32 {
+	return b.scheduler.enabledMask & uint32(openDuties)
 }
 
 func (b *backlog) reviewState(key string, state *wire.ReplicaState) {
 	// A loaded replica with a tail writes its state again when it closes.
-	if b.getPendingMask(state) != 0 && !location.IsShardKey(key) && (!state.HasTail || b.scheduler.engine.Find(key) == nil) {
+	if b.selectEnabled(catalog.GetOpenDuties(key, state)) != 0 && (!state.HasTail || b.scheduler.engine.Find(key) == nil) {
 		b.addKey(key, b.scheduler.env.Clock.Now())
 	}
 }
@@ -77,7 +73,7 @@ func (b *backlog) reviewState(key string, state *wire.ReplicaState) {
 func (b *backlog) addKey(key string, pendingSince time.Duration) {
 	switch known := b.items[key]; {
 	case known != nil:
-		known.pendingSince = min(known.pendingSince, pendingSince)
+		known.pendingSince, known.owner = min(known.pendingSince, pendingSince), nil
 	case len(b.items) >= maxItemCount:
 		b.needsScan = true
 	default:
@@ -124,27 +120,28 @@ func (b *backlog) runStep() {
 
 func (b *backlog) continueScan() {
 	if !b.isScanning {
-		b.scanKey, b.needsScan = "", false
+		b.cursor, b.needsScan = catalog.Cursor{}, false
 	}
-	count := 0
-	b.scheduler.engine.Catalog().ScanStates(b.scanKey, func(key string, state *wire.ReplicaState) bool {
-		b.reviewState(key, state)
-		b.scanKey, count = key+"\x00", count+1
-		return count < stepSize
+	b.isScanning = !b.scheduler.engine.Catalog().ScanSummaries(&b.cursor, func(replica catalog.Summary) {
+		if b.selectEnabled(replica.OpenDuties) != 0 {
+			b.addKey(replica.Key, b.scheduler.env.Clock.Now())
+		}
 	})
-	b.isScanning = count == stepSize
 }
 
 // visitItem reports whether the replica may still have a pending duty.
 func (b *backlog) visitItem(visited *item) bool {
 	engine, now := b.scheduler.engine, b.scheduler.env.Clock.Now()
-	state, replica := engine.Catalog().FindState(visited.key), engine.Find(visited.key)
-	pendingMask := b.getPendingMask(state)
+	pendingMask := b.selectEnabled(engine.Catalog().FindOpenDuties(visited.key))
 	if visited.closedMask = 0; pendingMask == 0 {
 		return false
 	}
-	isLastOwner := state.Record.OwnerId == state.ReplicaId
-	hasOtherOwner := !isLastOwner && b.links.GetPeer(location.Owner(state.Record)).IsAvailable()
+	replica := engine.Find(visited.key)
+	if visited.owner == nil || replica != nil {
+		visited.owner = b.links.GetPeer(location.Owner(engine.Catalog().FindState(visited.key).Record))
+	}
+	isLastOwner := visited.owner.IsSelf()
+	hasOtherOwner := !isLastOwner && visited.owner.IsAvailable()
 	if replica != nil && (replica.IsOwner() || hasOtherOwner) {
 		visited.pendingSince, visited.followerSince = now, now
 		return true
@@ -173,12 +170,12 @@ func (b *backlog) hasUnblockedDuty(mask uint32) bool {
 // wakeGroup first looks for the marks in the replica's own log, which costs no message.
 func (b *backlog) wakeGroup(key string, done func()) {
 	engine := b.scheduler.engine
-	if b.getPendingMask(engine.Catalog().FindState(key)) != 0 {
+	if b.selectEnabled(engine.Catalog().FindOpenDuties(key)) != 0 {
 		if replica := engine.Load(key); replica != nil {
 			replica.UpdateSettledDuties()
 		}
 	}
-	if state := engine.Catalog().FindState(key); b.hasUnblockedDuty(b.getPendingMask(state)) {
+	if state := engine.Catalog().FindState(key); b.hasUnblockedDuty(b.selectEnabled(catalog.GetOpenDuties(key, state))) {
 		engine.Wake(key, state, state.Record, func(*wire.Member) bool { return false }, done)
 	} else {
 		done()

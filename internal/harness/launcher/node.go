@@ -97,7 +97,7 @@ func readProcessStatus(pid int) (procfs.ProcStat, error) {
 	return process.Stat()
 }
 
-// ReadOwnershipEvents returns the times at which the node became the owner of an existing document,
+// ReadOwnershipEvents returns the times at which the node took a document over from another,
 // over all of its boots.
 func (n *Node) ReadOwnershipEvents() ([]admin.OwnershipEvent, error) {
 	data, err := os.ReadFile(filepath.Join(n.cluster.getEventDirectory(), n.Name+".jsonl"))

@@ -32,7 +32,7 @@ func openOwnershipLog(directory string, self *wire.Node) (*ownershipLog, error) 
 }
 
 func (l *ownershipLog) recordEvent(key string, record *wire.Record, cause, previousSite string) {
-	if location.IsShardKey(key) || cause == fabric.CauseCreated || l.writtenBytes > maxOwnershipLogBytes {
+	if location.IsShardKey(key) || cause == fabric.CauseCreated || cause == fabric.CauseReopened || l.writtenBytes > maxOwnershipLogBytes {
 		return
 	}
 	var replicaSites []string

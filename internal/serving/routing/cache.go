@@ -30,6 +30,14 @@ func (c *cache) findRoute(key string) *wire.Record {
 	return c.routes.findRecord(key)
 }
 
+// hasRoute is cheaper than findRoute, which decodes the record.
+func (c *cache) hasRoute(key string) bool {
+	if location.IsShardKey(key) {
+		return c.shards[key] != nil
+	}
+	return c.routes.findEncoded(key) != nil
+}
+
 func (c *cache) addRoute(key string, record *wire.Record) (isNew bool) {
 	if !location.IsNewer(record, c.findRoute(key)) {
 		return false

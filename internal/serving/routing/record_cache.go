@@ -31,6 +31,13 @@ func newRecordCache(capacity int) *recordCache {
 }
 
 func (c *recordCache) findRecord(key string) *wire.Record {
+	if encoded := c.findEncoded(key); encoded != nil {
+		return disk.Decode[wire.Record](encoded)
+	}
+	return nil
+}
+
+func (c *recordCache) findEncoded(key string) []byte {
 	position, found := c.positions[xxhash.Sum64String(key)]
 	if !found {
 		return nil
@@ -42,7 +49,7 @@ func (c *recordCache) findRecord(key string) *wire.Record {
 	if int(position.blockNumber-c.oldest.blockNumber) < len(c.blocks)/2 {
 		c.addEntry(storedKey, encoded)
 	}
-	return disk.Decode[wire.Record](encoded)
+	return encoded
 }
 
 func (c *recordCache) setRecord(key string, record *wire.Record) {

@@ -153,18 +153,27 @@ func (r *Router) Statistics() Statistics { return r.statistics }
 // HandleLocalRecord takes a record from this node's own replica or forwarding pointer.
 func (r *Router) HandleLocalRecord(key string, record *wire.Record) {
 	r.shardRecords.coverKey(key)
-	if r.routes[key] != nil || r.cache.findRoute(key) != nil {
+	isRouted := r.routes[key] != nil || r.cache.hasRoute(key)
+	if isRouted {
 		r.learnRecord(key, record)
-	} else {
+	}
+	if !isRouted || r.isOwnRecord(key, record) {
 		r.handler.HandleRoute(key, record)
 	}
+}
+
+// isOwnRecord reports whether record is that of a document's loaded replica, and no older one is cached. Caching it would
+// only displace a record that is costly to find again.
+func (r *Router) isOwnRecord(key string, record *wire.Record) bool {
+	replica := r.engine.Find(key)
+	return replica != nil && replica.Record() == record && !location.IsShardKey(key) && !r.cache.hasRoute(key)
 }
 
 func (r *Router) learnRecord(key string, record *wire.Record) {
 	if r.omitUnregistered(record) == nil {
 		return
 	}
-	isNew := r.cache.addRoute(key, record)
+	isNew := !r.isOwnRecord(key, record) && r.cache.addRoute(key, record)
 	if active := r.routes[key]; active != nil && location.IsNewer(record, active.record) {
 		active.followRecord(record)
 	}
