@@ -53,16 +53,11 @@ type election struct {
 // another is known to be the owner, or when the attempt has failed.
 func (r *Replica) AwaitOwner(done func()) {
 	r.isBackground = false
-	r.awaitOwner(done)
+	r.AwaitOwnerForSweep(done)
 }
 
-// AwaitOwnerInBackground is AwaitOwner for a closed group that no client waits for.
-func (r *Replica) AwaitOwnerInBackground(done func()) {
-	r.isBackground = true
-	r.awaitOwner(done)
-}
-
-func (r *Replica) awaitOwner(done func()) {
+// AwaitOwnerForSweep is AwaitOwner that leaves the group in the background.
+func (r *Replica) AwaitOwnerForSweep(done func()) {
 	if r.IsOwner() {
 		done()
 		return

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/raft"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -113,6 +114,11 @@ func (r *Replica) Values() Values {
 
 // IsRecovering reports whether the replica must not vote, acknowledge or answer yet (I8).
 func (r *Replica) IsRecovering() bool { return r.engine.catalog.IsRecovering(r.state) }
+
+// EnterBackground makes IsBackground true, unless the group is open or is a home shard.
+func (r *Replica) EnterBackground() {
+	r.isBackground = r.isBackground || !r.IsOpen() && !location.IsShardKey(r.key)
+}
 
 // IsPublished reports whether the home shard has acknowledged the current owner and configuration.
 func (r *Replica) IsPublished() bool { return catalog.IsPublished(r.state) }

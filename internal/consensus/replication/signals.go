@@ -31,9 +31,11 @@ func (e *Engine) HandleSignal(from *link.Peer, key string, signal *wire.Signal) 
 	}
 }
 
-// SendSignal sends a signal from the stored replica with state to member.
+// SendSignal sends a sweep's signal from the stored replica with state to member.
 func (e *Engine) SendSignal(key string, state *wire.ReplicaState, member *wire.Member, kind wire.SignalKind) {
-	e.links.GetPeer(member.Node).Send(newSignal(key, state, member.ReplicaId, kind))
+	signal := newSignal(key, state, member.ReplicaId, kind)
+	signal.GetSignal().IsBackground = true
+	e.links.GetPeer(member.Node).Send(signal)
 }
 
 func newSignal(key string, state *wire.ReplicaState, to uint64, kind wire.SignalKind) *wire.Message {
@@ -70,7 +72,7 @@ func (s *signaler) broadcastSignal(kind wire.SignalKind) {
 // handleDemand processes a signal that asks for the leader.
 func (s *signaler) handleDemand(sender *endpoint, signal *wire.Signal) {
 	r := s.replica
-	r.isBackground = false
+	r.isBackground = r.isBackground && signal.IsBackground
 	if signal.Kind == wire.SignalKind_SIGNAL_KIND_DRAINING {
 		sender.isDraining = true
 		if r.leadership != nil {

@@ -5,10 +5,15 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 )
 
-// wakeInterval paces the signals that one slot of a sweep sends.
-const wakeInterval = time.Second
+const (
+	// wakeInterval paces the signals that one slot of a sweep sends.
+	wakeInterval = time.Second
+	// wakePollInterval is how often the slot checks whether a repair has started, which ends its wait.
+	wakePollInterval = wakeInterval / 10
+)
 
 // Wake asks the highest-ranked voter of record that is neither suspected nor skipped to find an
 // owner, so that background work does not take a group from a live owner. It then calls done.
@@ -27,7 +32,15 @@ func (e *Engine) Wake(key string, state *wire.ReplicaState, record *wire.Record,
 		}
 		break
 	}
-	e.env.Clock.AfterFunc(wakeInterval, done)
+	deadline, configurationIndex := e.getTime()+wakeInterval, record.Configuration.Index
+	var poll *host.Timer
+	poll = e.env.Clock.AfterFunc(wakePollInterval, func() {
+		if replica := e.replicas[key]; e.getTime() >= deadline || replica != nil && replica.Configuration().Index > configurationIndex {
+			done()
+		} else {
+			poll.Reset(wakePollInterval)
+		}
+	})
 }
 
 // Wake has the group find an owner, which brings this replica up to date or tells it of its removal.

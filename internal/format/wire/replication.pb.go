@@ -470,8 +470,10 @@ type Signal struct {
 	To      uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
 	Term    uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	// The position of the sender's applied configuration, or in SIGNAL_KIND_CLOSED and SIGNAL_KIND_IDLE that of its last applied entry.
-	Commit        uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
-	CommitTerm    uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	Commit     uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	CommitTerm uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// A sweep has sent the signal, and no client waits for its effect.
+	IsBackground  bool `protobuf:"varint,240,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +555,13 @@ func (x *Signal) GetCommitTerm() uint64 {
 		return x.CommitTerm
 	}
 	return 0
+}
+
+func (x *Signal) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 // Removal tells a node that a committed configuration excludes its replica, or that the home shard
@@ -1425,7 +1434,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\xdd\x01 \x01(\x04R\tlastIndex\x12$\n" +
 	"\rapplied_index\x18\xde\x01 \x01(\x04R\fappliedIndex\x12$\n" +
-	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\"\xc4\x01\n" +
+	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\"\xea\x01\n" +
 	"\x06Signal\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.SignalKindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x12\n" +
@@ -1434,7 +1443,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x1f\n" +
 	"\vcommit_term\x18\a \x01(\x04R\n" +
-	"commitTerm\"^\n" +
+	"commitTerm\x12$\n" +
+	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\"^\n" +
 	"\aRemoval\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
 	"\rdiscards_copy\x18\x02 \x01(\bR\fdiscardsCopy\"l\n" +

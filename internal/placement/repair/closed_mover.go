@@ -5,7 +5,6 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/replication"
-	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -48,12 +47,9 @@ func (m *closedMover) addGroup(key string, done func()) {
 			done()
 			return
 		}
-		awaitOwner := replica.AwaitOwnerInBackground
-		if replica.IsOpen() || location.IsShardKey(key) {
-			awaitOwner = replica.AwaitOwner
-		}
+		replica.EnterBackground()
 		r.holdReplica(replica)
-		awaitOwner(func() {
+		replica.AwaitOwnerForSweep(func() {
 			// The engine is in the middle of its callbacks.
 			r.Env.Clock.AfterFunc(0, func() {
 				r.releaseReplica(replica)

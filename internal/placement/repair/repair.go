@@ -241,6 +241,7 @@ func (r *Repairer) replaceMembers(replica *replication.Replica, releaseSlot func
 	} else if voters := r.chooseVoters(replica); voters == nil {
 		releaseSlot()
 	} else {
+		replica.EnterBackground()
 		r.moveTo(replica, migration.Plan{
 			Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
 			Configure: r.recordDisplacement(replica),
