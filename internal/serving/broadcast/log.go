@@ -12,8 +12,12 @@ import (
 	"sort"
 )
 
-// minGarbageCount keeps a small log from compacting after each change.
-const minGarbageCount = 16
+const (
+	// minGarbageCount keeps a small log from compacting after each change.
+	minGarbageCount = 16
+	// A superseded entry among the last maxShiftCount is deleted at once, so the log of a few editors holds no garbage.
+	maxShiftCount = 8
+)
 
 // Change is the new value of one key.
 type Change[K comparable, V any] struct {
@@ -49,9 +53,13 @@ type Log[K comparable, V any] struct {
 func (l *Log[K, V]) Apply(change Change[K, V]) {
 	added := entry[K, V]{Change: change, version: l.lastVersion + 1, firstVersion: l.lastVersion + 1}
 	if version, found := l.versions[change.Key]; found {
-		previous := &l.entries[l.findEntryAfter(version-1)]
-		added.firstVersion = previous.firstVersion
-		*previous = entry[K, V]{version: version, isSuperseded: true}
+		index := l.findEntryAfter(version - 1)
+		added.firstVersion = l.entries[index].firstVersion
+		if len(l.entries)-index <= maxShiftCount {
+			l.entries = slices.Delete(l.entries, index, index+1)
+		} else {
+			l.entries[index] = entry[K, V]{version: version, isSuperseded: true}
+		}
 	}
 	if l.versions == nil {
 		l.versions = map[K]uint64{}
