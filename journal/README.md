@@ -20,6 +20,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [erasure.md](decisions/erasure.md): erasing a small document without a compaction.
 - [growth.md](decisions/growth.md): keeping logs and disks from growing with age, and the speed of a mass repair.
 - [damage.md](decisions/damage.md): confining a damaged block to the replicas in it.
+- [memory-accountant.md](decisions/memory-accountant.md): reserving memory before it is allocated.
 - [disk-reserve.md](decisions/disk-reserve.md): keeping a node with a full disk running.
 
 ### Network
@@ -439,5 +440,5 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A tab's stored Yjs edit waited behind another tab's refused paste](bugs/yjs-queue-waits-behind-other-tab.md)
 - [A Yjs queue of the first release deleted saved text after a restore](bugs/yjs-queue-without-metadata.md)
 - [A read of a large Yjs document was silent for over 5 s](bugs/yjs-read-waits-for-erasure.md)
-- [One Yjs snapshot takes a node above `memory_mb` (open)](bugs/yjs-snapshot-exceeds-memory.md)
+- [One Yjs snapshot takes a node above `memory_mb`](bugs/yjs-snapshot-exceeds-memory.md)
 - [After a revival, a node stored half of a y-websocket change](bugs/yjs-update-stored-in-another-history.md)

@@ -18,6 +18,7 @@ import (
 	"syscall"
 
 	"github.com/bivane/fabric/internal/archive"
+	"github.com/bivane/fabric/internal/format/allocation"
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
@@ -197,7 +198,7 @@ func (n *node) startFabric(context.Context) (err error) {
 		},
 		Allocate: func(capacityBytes int, done func([]byte)) {
 			go func() {
-				buffer := make([]byte, 0, capacityBytes)
+				buffer := allocation.MakeSlice[byte](capacityBytes)
 				n.loop.Admission().Post(admission.Control, func() { done(buffer) })
 			}()
 		},

@@ -15,11 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/storage"
 )
 
-const (
-	diskFullPollInterval = 250 * time.Millisecond
-	// The log's queue may take 1/logQueueDivisor of the memory. Memtables and replicas hold more copies of its writes.
-	logQueueDivisor = 14
-)
+const diskFullPollInterval = 250 * time.Millisecond
 
 var identityKey = disk.TableNode.Key("identity")
 
@@ -27,7 +23,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	n.store, err = storage.Open(storage.Config{
 		Directory: n.config.DataDirectory, FS: n.platform.FS, CacheBytes: int64(n.config.CacheMB) << 20,
 		MaxOpenFiles: n.descriptors.storeFiles, OnSync: n.handleSync, OnSpace: n.handleDiskSpace, OnFailure: n.reportFailure, Logger: n.logger,
-		MaxLogQueueBytes: n.config.GetRuntimeBytes() / logQueueDivisor,
+		MemoryBytes: n.config.GetRuntimeBytes(), OnMemory: func(addedBytes int) { n.loop.Admission().Reserve(admission.Control, addedBytes) },
 		GetInterval: func(cost time.Duration) time.Duration {
 			return n.loop.Admission().GetInterval(admission.Background, cost)
 		},

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -16,9 +15,8 @@ const (
 	// Commits that need no sync wait for one that does, up to maxIdleBytes and maxIdleDelay.
 	maxIdleBytes = 256 << 10
 	maxIdleDelay = time.Second
-	// minQueueLimitBytes is the lower bound of Config.MaxLogQueueBytes. It exceeds maxIdleBytes, so a full queue is due.
-	minQueueLimitBytes     = 16 << 20
-	defaultQueueLimitBytes = 64 << 20
+	// minQueueLimitBytes is the lowest limit of the queue. It exceeds maxIdleBytes, so a full queue is due.
+	minQueueLimitBytes = 16 << 20
 	// maxInlineWriteBytes is the largest frame that is copied to the page cache without a goroutine.
 	maxInlineWriteBytes = 16 << 10
 	// maxSpareBufferBytes is the capacity of the largest buffer that is reused.
@@ -98,7 +96,7 @@ func (w *logWriter) isQueueFull() bool {
 	for _, queued := range w.queue {
 		queuedBytes += len(queued.data)
 	}
-	return queuedBytes > max(minQueueLimitBytes, cmp.Or(w.config.MaxLogQueueBytes, defaultQueueLimitBytes))
+	return queuedBytes > max(minQueueLimitBytes, w.config.MemoryBytes/logQueueDivisor)
 }
 
 // replaceSegment replaces the commits of target so far with records, which must have the same effect.

@@ -15,7 +15,8 @@ import (
 
 const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
-	DefaultCacheBytes = 16 << 20
+	DefaultCacheBytes  = 16 << 20
+	defaultMemoryBytes = 896 << 20
 	// pebbleMemtableBytes is small because only the eraser writes to Pebble's memtable.
 	pebbleMemtableBytes = 64 << 10
 	bloomBitsPerKey     = 10

@@ -98,7 +98,7 @@ func (s *Store) deferFlushes(segments []replayedSegment, shortage error) error {
 	for _, replayed := range segments[:len(segments)-1] {
 		sealedBytes += replayed.table.countBytes()
 	}
-	if sealedBytes > maxSealedBytes {
+	if sealedBytes > s.maxSealedBytes {
 		return shortage
 	}
 	// Only a sealed segment may have a successor. A second seal has no effect.

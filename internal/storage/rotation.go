@@ -15,8 +15,11 @@ const (
 	// It is also flushed maxMemtableAge after it has passed smallMemtableBytes.
 	smallMemtableBytes = 1 << 20
 	maxMemtableAge     = 20 * time.Second
-	// maxSealedBytes bounds the memtables that wait for a slow disk, apart from the last one.
-	maxSealedBytes = 256 << 20
+	// A memtable has at most 1/memtableDivisor of Config.MemoryBytes, and so have sealedMemtableCount that wait for a slow
+	// disk beside the last one. The log's queue has 1/logQueueDivisor.
+	memtableDivisor     = 16
+	sealedMemtableCount = 2
+	logQueueDivisor     = 14
 	// Flushes wait for running compactions at maxSublevels in level 0, which Pebble does not do for ingestions.
 	maxSublevels         = 64
 	sublevelPollInterval = 10 * time.Millisecond
@@ -128,7 +131,7 @@ func (s *Store) releaseFlushedMemtables() {
 		for _, table := range s.memtables[2:] {
 			sealedBytes += table.countBytes()
 		}
-		if sealedBytes > maxSealedBytes {
+		if sealedBytes > s.maxSealedBytes {
 			s.isCommitBlocked.Store(true)
 			<-s.flushes[0]
 			s.isCommitBlocked.Store(false)

@@ -2,14 +2,18 @@ package storage_test
 
 import (
 	"fmt"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/storage"
 )
 
 // hungFlushFS holds the creation of each flushed table until resumed is closed.
@@ -28,11 +32,16 @@ func (fs hungFlushFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 // A follower stores appends without admission, so only the store can bound the memory of those that wait for the disk.
 func TestMemtablesBehindASlowFlushFitASmallMemoryBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// This is the smallest memory_mb for the default cache_mb.
-		const memoryMB = 208
+		// These are the smallest memory_mb for the default cache_mb, and the runtime's part of it.
+		const memoryMB, runtimeMB = 208, 128
 		fs := hungFlushFS{vfs.NewMem(), make(chan struct{})}
-		store := openStore(t, fs)
-		defer store.close()
+		var reportedBytes atomic.Int64
+		store, err := storage.Open(storage.Config{
+			Directory: "/data", FS: sizedFS{fs, 1 << 30}, Logger: slog.New(slog.DiscardHandler), OnSync: func(uint64, time.Duration) {},
+			MemoryBytes: runtimeMB * mebibyte, OnMemory: func(addedBytes int) { reportedBytes.Add(int64(addedBytes)) },
+		})
+		require.NoError(t, err)
+		defer store.Close()
 		var committedMB atomic.Int64
 		finished := make(chan struct{})
 		go func() {
@@ -44,12 +53,9 @@ func TestMemtablesBehindASlowFlushFitASmallMemoryBudget(t *testing.T) {
 			}
 		}()
 		synctest.Wait()
-		var symptom error
-		if committedMB.Load() > memoryMB {
-			symptom = fmt.Errorf("memtables hold %d MiB, and memory_mb may be %d", committedMB.Load(), memoryMB)
-		}
+		assert.Less(t, committedMB.Load(), int64(runtimeMB/3))
+		assert.InDelta(t, committedMB.Load(), reportedBytes.Load()/mebibyte, 1)
 		close(fs.resumed)
 		<-finished
-		knownbug.ExpectFailure(t, symptom)
 	})
 }

@@ -54,8 +54,9 @@ func newSpaceMeter(config Config) (*spaceMeter, error) {
 	}
 	shareBytes := max(int64(usage.TotalBytes/unitsPerDisk), smallMemtableBytes)
 	m := &spaceMeter{
-		memtableBytes: min(memtableCacheRatio*config.CacheBytes, maxMemtableBytes, shareBytes), unitBytes: min(shareBytes, maxUnitBytes),
-		onMeasured: config.OnSpace, requests: make(chan struct{}, 1),
+		memtableBytes: min(memtableCacheRatio*config.CacheBytes, maxMemtableBytes, int64(config.MemoryBytes/memtableDivisor), shareBytes),
+		unitBytes:     min(shareBytes, maxUnitBytes),
+		onMeasured:    config.OnSpace, requests: make(chan struct{}, 1),
 	}
 	m.reserve = &reserveFS{FS: config.FS, directory: config.Directory, onRelease: m.requestMeasurement}
 	m.reserve.adoptFiles()

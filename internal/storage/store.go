@@ -33,8 +33,11 @@ type Config struct {
 	CacheBytes int64
 	// MaxOpenFiles bounds the tables that are open for reading. 0 selects Pebble's default.
 	MaxOpenFiles int
-	// MaxLogQueueBytes bounds the commits that wait for a running sync. 0 selects defaultQueueLimitBytes.
-	MaxLogQueueBytes int
+	// MemoryBytes is the memory of the Go runtime, of which the memtables and the commits that wait for a sync
+	// take less than a third. 0 selects defaultMemoryBytes.
+	MemoryBytes int
+	// OnMemory, unless it is nil, receives each change of the memtables' size in whole MiB, inside Open or Commit.
+	OnMemory func(addedBytes int)
 	// OnSync runs after each sync, on any goroutine or inside Commit, and must not block. syncID is the
 	// highest one that the sync covers, or 0 if no Commit requested it. duration is 0 if there was nothing
 	// to write. Both are 0 after background work that the next Commit continues.
@@ -70,6 +73,8 @@ type Store struct {
 	// flushAt is the time to flush the active memtable, or zero while nothing requires that.
 	flushAt       time.Time
 	isActiveLarge bool
+	// reportedBytes is the sum of the calls of Config.OnMemory.
+	maxSealedBytes, reportedBytes int
 	// uncommitted holds the records since the last Commit.
 	uncommitted []byte
 	// flushes has a channel for each other memtable, oldest first, that is closed when Pebble has it.
@@ -93,6 +98,10 @@ func Open(config Config) (*Store, error) {
 	if config.GetInterval == nil {
 		config.GetInterval = getUnpacedInterval
 	}
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	if config.OnMemory == nil {
+		config.OnMemory = func(int) {}
+	}
 	if config.OnSpace == nil {
 		config.OnSpace = func(host.DiskSpace) {}
 	}
@@ -109,6 +118,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		reader: reader{fail: fail}, lock: lock, log: newLogWriter(config, fail), checksums: &checksumFS{FS: failStopFS{config.FS, fail}},
 		cache: pebble.NewCache(config.CacheBytes), reserve: space.reserve, space: space,
+		maxSealedBytes: sealedMemtableCount * config.MemoryBytes / memtableDivisor,
 	}
 	// Pebble holds its own reference.
 	defer s.cache.Unref()
@@ -225,7 +235,7 @@ func (s *Store) addWrite(kind recordKind, key, value []byte) {
 	s.active.applyRecord(record{kind, key, value})
 }
 
-// Commit implements host.Store. It blocks only while maxSealedBytes or Config.MaxLogQueueBytes wait for the disk.
+// Commit implements host.Store. It blocks only while the store's share of Config.MemoryBytes waits for the disk.
 func (s *Store) Commit(syncID uint64) {
 	s.fail.check(s.base.closeSpareIterator())
 	s.releaseFlushedMemtables()
@@ -253,6 +263,10 @@ func (s *Store) updateUnflushedBytes() {
 		byteCount += table.countBytes()
 	}
 	s.space.setUnflushedBytes(int64(byteCount))
+	if roundedBytes := byteCount >> 20 << 20; roundedBytes != s.reportedBytes {
+		s.log.config.OnMemory(roundedBytes - s.reportedBytes)
+		s.reportedBytes = roundedBytes
+	}
 }
 
 // GetFS returns the file system on which other files of the directory may use the reserve.

@@ -23,3 +23,7 @@ because their connections ended before they were read. It was undone.
 No fix was tried. `TestOpenDocumentGrowsOnlyWithinTheMemoryBudget` is expected to fail.
 
 **Tests.** `TestHeldChangesOfManyClosedConnectionsLeaveMemoryForEdits`, `TestHeldChangesOfManyClosedConnectionsStayWithinTheMemoryBudget` and `TestStopSavesASpilledChange`.
+
+## Outcome
+
+The open documents of a full node [share one allowance](../decisions/memory-accountant.md), and held updates may use the [disk reserve](../decisions/disk-reserve.md). The test passes.

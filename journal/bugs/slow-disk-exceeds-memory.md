@@ -39,3 +39,7 @@ in one of three runs, and it blocks the event loop whenever a flush takes longer
 
 That test read a process's RSS, so a pass proved nothing. `TestMemtablesBehindASlowFlushFitASmallMemoryBudget` in `internal/storage` replaced it: it holds the flushes, counts the bytes
 that the store still accepts, and is expected to fail. A fix should also be measured with the RSS of a real follower, as above.
+
+## Outcome
+
+Memtables and their waiting ones are [shares of the budget](../decisions/memory-accountant.md). The test passes.

@@ -1,4 +1,4 @@
-# One Yjs snapshot takes a node above `memory_mb` (open)
+# One Yjs snapshot takes a node above `memory_mb`
 
 **Found by** a model acting as an independent tester, on separate processes. 6312968 has it too.
 
@@ -11,3 +11,7 @@ The body and its 6 million decoded structs take 360 MB, and the compaction and t
 would refuse a valid snapshot for ever, which 6312968 accepts. A fix needs a check and a plan that stream the structs.
 
 **Test.** `TestYjsSnapshotStaysWithinTheMemoryBudget` is expected to fail.
+
+## Outcome
+
+The check [reserves before it decodes](../decisions/memory-accountant.md), and needs less. The test passes, and that snapshot is still accepted with the default budget.

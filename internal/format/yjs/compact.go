@@ -1,36 +1,48 @@
 package yjs
 
 import (
-	"fmt"
 	"math"
 	"slices"
 )
 
-// Compact discards deleted content unless KeepsDeleted is set, joins adjacent blocks, and returns the
-// whole document as one update, which the caller must not modify. The result is parsed again and compared
-// with the document's inserted and deleted IDs. An error reports a bug, and the document keeps its content.
+// Compact is EncodeCompacted that also replaces the document's blocks by those of the result.
 func (d *Document) Compact() ([]byte, error) {
 	if d.compacted != nil {
 		return d.compacted, nil
 	}
-	encoded := d.EncodeDifference(nil)
+	encoded, err := d.EncodeCompacted()
+	if err != nil {
+		return nil, err
+	}
+	previous := d.clients
+	for _, state := range previous {
+		state.blocks = nil // The old and the new blocks are never in memory together.
+	}
 	update, err := parseUpdate(encoded, math.MaxInt, d.Yield)
 	if err != nil {
-		return nil, fmt.Errorf("verify compacted document: %w", err)
+		panic(err)
 	}
 	result := Document{KeepsDeleted: d.KeepsDeleted, Yield: d.Yield, hasDiscarded: d.hasDiscarded}
 	result.Apply(update)
-	for client, state := range d.clients {
-		compacted := result.getClient(client)
-		if !slices.Equal(state.inserted, compacted.inserted) || !slices.Equal(state.deleted, compacted.deleted) {
-			return nil, fmt.Errorf("verify compacted document: the IDs of client %d differ", client)
-		}
-		if state.integrated > 0 {
-			compacted.integrated = state.integrated
-		}
+	for client, state := range result.clients {
+		state.integrated = previous[client].integrated
 	}
 	result.compacted, result.areValuesChecked = encoded, d.areValuesChecked
 	*d = result
+	return encoded, nil
+}
+
+// EncodeCompacted discards deleted content unless KeepsDeleted is set, joins adjacent blocks, and returns the
+// whole document as one update, which the caller must not modify. The result is read again and compared
+// with the document's inserted and deleted IDs. An error reports a bug, and the document keeps its content.
+func (d *Document) EncodeCompacted() ([]byte, error) {
+	if d.compacted != nil {
+		return d.compacted, nil
+	}
+	encoded := d.EncodeDifference(nil)
+	if err := d.verifyEncoding(encoded); err != nil {
+		return nil, err
+	}
 	return encoded, nil
 }
 
@@ -158,10 +170,11 @@ func (j *itemJoiner) flushItem() {
 func (d *Document) PlanMerge(updates []*Update) (added *Update, sizeBytes int) {
 	merged := d.Clone()
 	for _, update := range updates {
+		merged.baselineBytes = merged.memoryBytes // A compaction would copy the blocks that merged shares.
 		merged.Apply(update)
 	}
 	encoded := merged.EncodeDifference(nil)
-	return d.Subtract(ParseValidUpdate(encoded)), len(encoded)
+	return d.parseAddition(encoded), len(encoded)
 }
 
 // IsChangedBy reports whether update adds more than the deletions that Yjs derives from the document itself.

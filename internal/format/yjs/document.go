@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/bivane/fabric/internal/format/allocation"
 )
 
 // Estimated heap bytes per entry, spare slice and map capacity included.
@@ -28,6 +30,8 @@ type Document struct {
 	// compacted is the result of the last Compact, or nil if the document has changed since.
 	compacted   []byte
 	memoryBytes int
+	// encodedBytes and blockCount are those of Cost.
+	encodedBytes, blockCount int
 	// baselineBytes is memoryBytes after the last compaction.
 	baselineBytes int
 	hasDiscarded  bool
@@ -98,7 +102,25 @@ func subtractBlocks(source clientBlocks, known rangeSet) (remainder []block, ove
 	if !slices.ContainsFunc(source.blocks, isKnown) {
 		return source.blocks, false
 	}
-	for _, next := range source.blocks {
+	// A state usually continues what is known, and the remainder then needs no copy.
+	blocks := source.blocks
+	for len(blocks) > 0 && known.containsRange(blocks[0].clockRange) {
+		blocks = blocks[1:]
+	}
+	if len(blocks) == 0 {
+		return nil, true
+	}
+	if !slices.ContainsFunc(blocks, isKnown) && 2*len(blocks) >= len(source.blocks) {
+		return blocks, true
+	}
+	newCount := 0
+	for _, next := range blocks {
+		if !known.containsRange(next.clockRange) {
+			newCount++
+		}
+	}
+	remainder = allocation.MakeSlice[block](newCount)
+	for _, next := range blocks {
 		if !isKnown(next) {
 			remainder = append(remainder, next)
 			continue
@@ -130,8 +152,9 @@ func (d *Document) Apply(update *Update) *Update {
 	}
 	d.compacted = nil
 	d.memoryBytes += len(update.encoded)
+	d.encodedBytes += len(update.encoded)
 	for _, insertion := range added.insertions {
-		d.areValuesChecked = false
+		d.areValuesChecked, d.blockCount = false, d.blockCount+len(insertion.blocks)
 		state := d.ensureClient(insertion.client)
 		if last := len(state.blocks) - 1; last >= 0 && state.blocks[last].start > insertion.blocks[0].start {
 			state.isUnsorted = true
@@ -143,6 +166,9 @@ func (d *Document) Apply(update *Update) *Update {
 		if len(state.blocks) == 0 {
 			state.blocks = slices.Clip(insertion.blocks) // The next append copies them, before any sort.
 		} else {
+			if count := len(state.blocks) + len(insertion.blocks); count > cap(state.blocks) && count > allocation.LargeBytes/blockMemoryBytes {
+				state.blocks = append(allocation.MakeSlice[block](count+count/16), state.blocks...)
+			}
 			state.blocks = append(state.blocks, insertion.blocks...)
 		}
 		state.inserted = state.inserted.addSet(inserted)
@@ -168,14 +194,16 @@ func (d *Document) StateVector() StateVector {
 	return vector
 }
 
-// Clone returns an independent copy, which shares the bytes of the updates.
+// Clone returns an independent copy, which shares the bytes of the updates, and each client's blocks until either adds to them.
 func (d *Document) Clone() *Document {
 	clone := *d
 	clone.Yield = nil
 	clone.clients = make(map[uint64]*clientState, len(d.clients))
 	for client, state := range d.clients {
+		state.sortBlocks()
+		state.blocks = slices.Clip(state.blocks) // The next append copies them, before any sort.
 		clone.clients[client] = &clientState{
-			slices.Clone(state.blocks), state.isUnsorted, slices.Clone(state.inserted), slices.Clone(state.deleted), state.integrated,
+			state.blocks, state.isUnsorted, slices.Clone(state.inserted), slices.Clone(state.deleted), state.integrated,
 		}
 	}
 	return &clone
@@ -185,6 +213,9 @@ func (d *Document) Clone() *Document {
 func (d *Document) MemoryBytes() int {
 	return d.memoryBytes
 }
+
+// GetCost returns MemoryBytes, and what an encoding needs beside it.
+func (d *Document) GetCost() Cost { return Cost{d.memoryBytes, d.encodedBytes, d.blockCount} }
 
 func (d *Document) listDeletions(clients []uint64) (deletions []clientRanges) {
 	for _, client := range clients {

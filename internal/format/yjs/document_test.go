@@ -106,3 +106,17 @@ func TestDocumentDoesNotModifyAnUpdateWhoseBlocksItShares(t *testing.T) {
 	second.EncodeDifference(nil)
 	require.Equal(t, expected, first.EncodeDifference(nil))
 }
+
+func TestCloneAndOriginalDoNotSeeEachOthersLaterBlocks(t *testing.T) {
+	var original yjs.Document
+	for _, clock := range []int{0, 6, 4} {
+		original.Apply(parseUpdate(t, encodeInsertion(1, clock, "a")))
+	}
+	clone, expected := original.Clone(), original.EncodeDifference(nil)
+	original.Apply(parseUpdate(t, encodeInsertion(1, 2, "b")))
+	changed := original.EncodeDifference(nil)
+	require.Equal(t, expected, clone.EncodeDifference(nil))
+	clone.Apply(parseUpdate(t, encodeInsertion(1, 1, "c")))
+	clone.EncodeDifference(nil)
+	require.Equal(t, changed, original.EncodeDifference(nil))
+}

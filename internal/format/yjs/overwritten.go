@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"hash/maphash"
 	"sort"
+
+	"github.com/bivane/fabric/internal/format/allocation"
 )
 
 // blockID locates a block in a document with sorted blocks.
@@ -113,7 +115,8 @@ func newWriteIndex(d *Document) *writeIndex {
 	if keyCount == 0 {
 		return nil
 	}
-	x.keys, x.statuses = make([]keySlot, keyCount+keyCount/2+1), make([]writeStatus, nextNumber)
+	slotCount := keyCount + keyCount/2 + 1
+	x.keys, x.statuses = allocation.MakeSlice[keySlot](slotCount)[:slotCount], make([]writeStatus, nextNumber)
 	x.predecessors, x.successors = make([]blockNumber, nextNumber), make([]blockNumber, nextNumber)
 	return x
 }

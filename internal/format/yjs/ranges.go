@@ -95,3 +95,9 @@ func (s rangeSet) overlapsRange(other clockRange) bool {
 	index := sort.Search(len(s), func(index int) bool { return s[index].end > other.start })
 	return index < len(s) && s[index].start < other.end
 }
+
+// containsRange reports whether the set contains every clock of other.
+func (s rangeSet) containsRange(other clockRange) bool {
+	index := sort.Search(len(s), func(index int) bool { return s[index].end > other.start })
+	return index < len(s) && s[index].start <= other.start && other.end <= s[index].end
+}

@@ -1,6 +1,10 @@
 package yjs
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/bivane/fabric/internal/format/allocation"
+)
 
 const (
 	// Long work calls Document.Yield after each step of this many bytes or blocks.
@@ -72,7 +76,7 @@ func (r *rope) joinParts(yield yielder) []byte {
 	if len(r.parts) == 0 {
 		return r.tail
 	}
-	joined := make([]byte, 0, r.getLength())
+	joined := allocation.MakeSlice[byte](r.getLength())
 	for _, part := range append(r.parts, r.tail) {
 		for chunk := range slices.Chunk(part, stepBytes) {
 			if joined = append(joined, chunk...); len(joined)%stepBytes < len(chunk) {

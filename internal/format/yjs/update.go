@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/bivane/fabric/internal/format/allocation"
 )
 
 // Update is a valid Yjs v1 update. It is immutable and refers to the bytes it was parsed from.
@@ -76,6 +78,30 @@ func parseUpdate(data []byte, maxEntries int, yield yielder) (*Update, error) {
 type updateDecoder struct {
 	decoder
 	entryCount, maxEntries int
+	// known, unless it is nil, has the elements whose blocks readInsertions omits. hasOmitted is set once it has.
+	known      *Document
+	hasOmitted bool
+}
+
+func (d *updateDecoder) readDeletion(client uint64) clockRange {
+	start, length := d.readUint(), d.readUint()
+	if length == 0 || start+length > maxSafeInteger {
+		d.fail("deletion %d:%d has invalid length %d", client, start, length)
+	}
+	return clockRange{start, start + length}
+}
+
+// parseAddition returns what the valid update in data adds to the document. It allocates no block that the document has.
+func (d *Document) parseAddition(data []byte) *Update {
+	parser := updateDecoder{decoder: decoder{data: data}, maxEntries: math.MaxInt, known: d}
+	update := &Update{insertions: parser.readInsertions(), deletions: parser.readDeletions()}
+	if err := parser.finish(); err != nil {
+		panic(err)
+	}
+	if !parser.hasOmitted {
+		update.encoded = data
+	}
+	return d.Subtract(update)
 }
 
 // readCount returns the length of a list, which is small enough to allocate at once.
@@ -96,12 +122,23 @@ func (d *updateDecoder) readCount() int {
 func (d *updateDecoder) readInsertions() []clientBlocks {
 	insertions := make([]clientBlocks, d.readCount())
 	for index := range insertions {
-		blocks, id := make([]block, 0, d.readCount()), itemID{d.readUint(), d.readUint()}
-		for remaining := cap(blocks); remaining > 0 && d.err == nil; remaining-- {
+		count, id := d.readCount(), itemID{d.readUint(), d.readUint()}
+		var known rangeSet
+		if d.known != nil {
+			known = d.known.getClient(id.client).inserted
+		}
+		var blocks []block
+		for remaining := count; remaining > 0 && d.err == nil; remaining-- {
 			next := d.readBlock(id)
 			id.clock = next.end
 			d.yield.countBlock(remaining)
-			if d.err == nil && next.getKind() != kindSkip {
+			switch {
+			case d.err != nil || next.getKind() == kindSkip:
+			case len(known) > 0 && known.containsRange(next.clockRange):
+				d.hasOmitted = true
+			case blocks == nil:
+				blocks = append(allocation.MakeSlice[block](remaining), next)
+			default:
 				blocks = append(blocks, next)
 			}
 		}
@@ -116,11 +153,7 @@ func (d *updateDecoder) readDeletions() []clientRanges {
 	for index := range deletions {
 		client, ranges := d.readUint(), make([]clockRange, 0, d.readCount())
 		for len(ranges) < cap(ranges) && d.err == nil {
-			start, length := d.readUint(), d.readUint()
-			if length == 0 || start+length > maxSafeInteger {
-				d.fail("deletion %d:%d has invalid length %d", client, start, length)
-			}
-			ranges = append(ranges, clockRange{start, start + length})
+			ranges = append(ranges, d.readDeletion(client))
 		}
 		deletions[index] = clientRanges{client, normalizeRanges(ranges)}
 	}

@@ -109,3 +109,10 @@ func TestPartsRespectTheLimitAndDivideNoCharacter(t *testing.T) {
 	require.Empty(t, loadDocument(t, parts[:len(parts)-1]...).StateVector())
 	require.Equal(t, whole, compactDocument(t, loadDocument(t, parts...)))
 }
+
+func TestMeasuredCostEqualsThatOfTheParsedUpdate(t *testing.T) {
+	for _, data := range [][]byte{everyContentKind, encodeInsertion(1, 0, "abc"), encodeDeletion(1, 1, 2)} {
+		require.Equal(t, parseUpdate(t, data).MemoryBytes(), yjs.MeasureUpdate(data, nil).RetainedBytes)
+		require.Less(t, yjs.MeasureUpdate(data[:len(data)-1], nil).RetainedBytes, parseUpdate(t, data).MemoryBytes())
+	}
+}

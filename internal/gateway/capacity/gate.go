@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/nonblocking"
@@ -38,6 +40,8 @@ type Gate struct {
 	readers readerQueue
 	// uploadBytes and outputBytes are the parts of the memory budget that transfers hold.
 	uploadBytes, outputBytes atomic.Int64
+	firstLargeUpload         atomic.Pointer[Reservation]
+	collections              rate.Sometimes
 
 	mutex sync.Mutex
 	// holderCounts has the number of holders of each shared buffer.
@@ -47,7 +51,7 @@ type Gate struct {
 // NewGate returns the Gate of controller.
 func NewGate(controller *admission.Controller) *Gate {
 	return &Gate{
-		Controller: controller, holderCounts: map[bufferID]int{},
+		Controller: controller, holderCounts: map[bufferID]int{}, collections: rate.Sometimes{Interval: collectionInterval},
 		readers: readerQueue{waiting: admission.NewQueue[waitingReader](readerBatchSize)},
 	}
 }

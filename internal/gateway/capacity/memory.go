@@ -2,7 +2,9 @@ package capacity
 
 import (
 	"context"
-	"sync/atomic"
+	"fmt"
+	"runtime"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -20,8 +22,33 @@ const (
 // size needs at most this much free memory. The cache uses up the minimum of the class Read.
 const minTransferBytes = 4 << 20
 
+// firstLargeUploadBytes exceeds any edit. The first upload to pass it keeps that minimum until it ends.
+const firstLargeUploadBytes = protocol.MaxMessageBytes
+
 // ErrNoMemory refuses more memory to work that has been admitted.
 var ErrNoMemory = newRefusal("the node's memory budget (memory_mb) is in use", admission.MaxDelay/2)
+
+// A reservation that grows by 1/collectionDivisor of the capacity starts with a garbage collection, at most once in
+// collectionInterval. The runtime would otherwise allocate beside the garbage, and the budget would count that as live.
+const (
+	collectionDivisor  = 8
+	collectionInterval = time.Second
+)
+
+// CheckLimit refuses sizeBytes that the node could not hold even if it did nothing else.
+func (g *Gate) CheckLimit(sizeBytes int) *protocol.Error {
+	if limitBytes := g.GetLimitBytes(); sizeBytes > limitBytes {
+		return newRefusal(fmt.Sprintf("the request needs %d MiB of memory, and the node's memory_mb leaves it at most %d MiB",
+			sizeBytes>>20+1, limitBytes>>20), admission.MaxDelay)
+	}
+	return nil
+}
+
+func (g *Gate) collectBefore(addedBytes int) {
+	if addedBytes > max(g.GetCapacityBytes()/collectionDivisor, minTransferBytes) {
+		g.collections.Do(runtime.GC)
+	}
+}
 
 func getHeadroom(sizeBytes int) int { return min(headroomFactor*sizeBytes, maxHeadroomBytes) }
 
@@ -58,15 +85,21 @@ func (g *Gate) NewUploadReservation(sizeBytes int) *Reservation {
 // GetSizeBytes returns the current size.
 func (r *Reservation) GetSizeBytes() int { return r.sizeBytes }
 
-// TryResize sets the size, or returns ErrNoMemory and keeps it.
+// TryResize sets the size, or refuses it and keeps the present one.
 func (r *Reservation) TryResize(sizeBytes int) *protocol.Error {
 	if sizeBytes <= r.sizeBytes {
 		r.Resize(sizeBytes)
 		return nil
 	}
+	if r.class > admission.Edit {
+		if refusal := r.gate.CheckLimit(sizeBytes); refusal != nil {
+			return refusal
+		}
+	}
+	r.gate.collectBefore(sizeBytes - r.sizeBytes)
 	// The whole size is requested again, so that the only holder of a class has that class's minimum.
 	previousBytes := r.sizeBytes
-	r.Release()
+	r.Resize(0)
 	if !r.tryReserve(sizeBytes) {
 		r.Resize(previousBytes)
 		return ErrNoMemory
@@ -76,28 +109,37 @@ func (r *Reservation) TryResize(sizeBytes int) *protocol.Error {
 }
 
 func (r *Reservation) tryReserve(sizeBytes int) bool {
-	if r.isUpload {
-		return r.gate.tryReserveTransfer(&r.gate.uploadBytes, r.class, sizeBytes, getHeadroom(sizeBytes))
+	g := r.gate
+	if !r.isUpload {
+		return g.TryReserve(r.class, sizeBytes, getHeadroom(sizeBytes))
 	}
-	return r.gate.TryReserve(r.class, sizeBytes, getHeadroom(sizeBytes))
+	// Uploads that each hold a part of their size would otherwise all wait for the others.
+	isFirst := g.firstLargeUpload.Load() == r || sizeBytes > firstLargeUploadBytes && g.firstLargeUpload.CompareAndSwap(nil, r)
+	previousBytes := g.uploadBytes.Add(int64(sizeBytes)) - int64(sizeBytes)
+	mayExceedShare := (isFirst || previousBytes < minTransferBytes) && sizeBytes <= g.GetMaxBytes()
+	isReserved := g.tryReserveTransfer(r.class, sizeBytes, getHeadroom(sizeBytes), mayExceedShare)
+	if !isReserved {
+		g.uploadBytes.Add(-int64(sizeBytes))
+	}
+	return isReserved
 }
 
-// tryReserveTransfer adds sizeBytes to totalBytes, the size of all transfers of one direction, if it succeeds.
-func (g *Gate) tryReserveTransfer(totalBytes *atomic.Int64, class admission.Class, sizeBytes, headroomBytes int) bool {
-	previousBytes := totalBytes.Add(int64(sizeBytes)) - int64(sizeBytes)
+func (g *Gate) tryReserveTransfer(class admission.Class, sizeBytes, headroomBytes int, mayExceedShare bool) bool {
 	if g.TryReserve(class, sizeBytes, headroomBytes) {
 		return true
 	}
-	if previousBytes < minTransferBytes && g.GetFreeBytes(admission.Read) >= min(sizeBytes, minTransferBytes) {
+	if mayExceedShare && g.GetFreeBytes(admission.Read) >= min(sizeBytes, minTransferBytes) {
 		g.Reserve(class, sizeBytes)
 		return true
 	}
-	totalBytes.Add(-int64(sizeBytes))
 	return false
 }
 
 // WaitToResize repeats TryResize until it succeeds, ctx ends or service.RequestTimeout has passed.
 func (r *Reservation) WaitToResize(ctx context.Context, sizeBytes int) *protocol.Error {
+	if r.gate.CheckLimit(sizeBytes) != nil {
+		return r.TryResize(sizeBytes)
+	}
 	return retryRefusals(ctx, service.RequestTimeout, func() *protocol.Error { return r.TryResize(sizeBytes) })
 }
 
@@ -114,8 +156,11 @@ func (r *Reservation) Resize(sizeBytes int) {
 
 // Release empties the reservation, which may be nil.
 func (r *Reservation) Release() {
-	if r != nil {
-		r.Resize(0)
+	if r == nil {
+		return
+	}
+	if r.Resize(0); r.isUpload {
+		r.gate.firstLargeUpload.CompareAndSwap(r, nil)
 	}
 }
 
@@ -174,8 +219,8 @@ func (g *Gate) ReserveOutput(sizeBytes int) (hadRoom bool) {
 }
 
 func (g *Gate) reserveOutput(sizeBytes, headroomBytes int) (hadRoom bool) {
-	if hadRoom = g.tryReserveTransfer(&g.outputBytes, admission.Read, sizeBytes, headroomBytes); !hadRoom {
-		g.outputBytes.Add(int64(sizeBytes))
+	previousBytes := g.outputBytes.Add(int64(sizeBytes)) - int64(sizeBytes)
+	if hadRoom = g.tryReserveTransfer(admission.Read, sizeBytes, headroomBytes, previousBytes < minTransferBytes); !hadRoom {
 		g.Reserve(admission.Read, sizeBytes)
 	}
 	return hadRoom

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -25,4 +27,26 @@ func TestFirstLargeTransferIsAdmittedBesideAFullCache(t *testing.T) {
 		first.Release()
 		second.Release()
 	}
+}
+
+func TestUploadsThatFitOnlyOneAtATimeDoNotWaitForEachOther(t *testing.T) {
+	gate := NewGate(admission.New(admission.Config{Now: func() time.Duration { return 0 }}))
+	gate.SetMemory(1<<30, 0)
+	first, second := gate.NewUploadReservation(1<<30), gate.NewUploadReservation(1<<30)
+	require.Nil(t, first.TryResize(32<<20))
+	require.Nil(t, second.TryResize(32<<20))
+	gate.SetMemory(114<<20, 0)
+	require.Same(t, ErrNoMemory, second.TryResize(64<<20))
+	require.Nil(t, first.TryResize(64<<20))
+	first.Release()
+	require.Nil(t, second.TryResize(64<<20))
+}
+
+func TestOnlyRequestOfItsClassStaysWithinTheOverdraft(t *testing.T) {
+	gate := NewGate(admission.New(admission.Config{Now: func() time.Duration { return 0 }}))
+	gate.SetMemory(100<<20, 30<<20)
+	reservation := gate.NewReservation(admission.Background)
+	require.Contains(t, reservation.WaitToResize(t.Context(), 200<<20).GetMessage(), "memory_mb leaves it at most")
+	require.Same(t, ErrNoMemory, reservation.TryResize(100<<20))
+	require.Nil(t, reservation.TryResize(90<<20))
 }

@@ -64,8 +64,7 @@ func (c *call) readBody(limit int, tooLarge *protocol.Error) (data []byte, failu
 		_ = c.controller.SetReadDeadline(time.Time{})
 	case errors.Is(err, upload.ErrTooLarge):
 		failure = tooLarge
-	case errors.Is(err, capacity.ErrNoMemory):
-		failure = capacity.ErrNoMemory
+	case errors.As(err, &failure):
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		failure = protocol.NewError(protocol.CodeUploadTimeout, "the request body made no progress for %v", service.RequestTimeout)
 	default:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/allocation"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -34,7 +35,7 @@ type Source struct {
 	SetReadDeadline func(time.Time) error
 }
 
-// ReadAll reads source, which may have up to limit bytes. It fails with ErrTooLarge, capacity.ErrNoMemory or
+// ReadAll reads source, which may have up to limit bytes. It fails with ErrTooLarge, a refusal of the budget or
 // an error of source. The caller releases memory when it no longer needs data, also after an error.
 //
 // Any byte that arrives within service.RequestTimeout is progress. An input reserves one chunk until
@@ -45,6 +46,12 @@ func ReadAll(ctx context.Context, gate *capacity.Gate, source Source, limit int)
 		return nil, nil, ErrTooLarge
 	}
 	end := int(source.Size)
+	// The last buffer is filled from one of at least half its size.
+	if end > firstReservationBytes {
+		if refusal := gate.CheckLimit(end + end/2); refusal != nil {
+			return nil, nil, refusal
+		}
+	}
 	if source.Size < 0 {
 		end = limit + 1
 	}
@@ -95,7 +102,7 @@ func (s Source) readUpTo(data []byte, end int, worker *capacity.Worker) ([]byte,
 // growBuffer copies data in chunks. The runtime cannot interrupt the one copy of slices.Grow, so a garbage
 // collection that starts meanwhile would stop every goroutine until it ends.
 func growBuffer(data []byte, capacityBytes int, worker *capacity.Worker) []byte {
-	grown := make([]byte, 0, capacityBytes)
+	grown := allocation.MakeSlice[byte](capacityBytes)
 	for chunk := range slices.Chunk(data, ChunkBytes) {
 		worker.Yield()
 		grown = append(grown, chunk...)

@@ -6,6 +6,9 @@ import "math"
 // before it, and may always hold a quarter of a share of what is free.
 const shareCount = 16
 
+// overdraftPercent of the capacity may be taken from the garbage collector's headroom by a class that is below its minimum.
+const overdraftPercent = 23
+
 // memoryBudget estimates the node's live memory: the bytes that are reserved now, and the rest of the
 // last measurement. Reservations stop a burst before it allocates, and the measurement covers what
 // nobody reserves, such as open documents.
@@ -14,7 +17,7 @@ type memoryBudget struct {
 	classBytes                                    [ClassCount]int
 }
 
-func newMemoryBudget() memoryBudget { return memoryBudget{capacityBytes: math.MaxInt} }
+func newMemoryBudget() memoryBudget { return memoryBudget{capacityBytes: math.MaxInt / 2} }
 
 func (m *memoryBudget) addBytes(class Class, sizeBytes int) {
 	m.reservedBytes += sizeBytes
@@ -25,8 +28,10 @@ func (m *memoryBudget) getFreeBytes(class Class) int {
 	return m.capacityBytes - m.capacityBytes/shareCount*int(class) - m.unreservedBytes - m.reservedBytes
 }
 
-// canHold lets a class that is below its minimum take one request of any size, so that no valid request
-// is refused for ever. On a full node only edits have a minimum, because the other classes open documents.
+func (m *memoryBudget) getOverdraftBytes() int { return m.capacityBytes / 100 * overdraftPercent }
+
+// canHold lets a class that is below its minimum take one request beyond its share, so that large requests
+// do not starve. On a full node only edits have a minimum, because the other classes open documents.
 func (m *memoryBudget) canHold(class Class, sizeBytes int) bool {
 	isBelowMinimum := m.classBytes[class] < m.capacityBytes/shareCount/4
 	return sizeBytes <= m.getFreeBytes(class) || isBelowMinimum && (class <= Edit || m.getFreeBytes(Control) > 0)
@@ -39,16 +44,34 @@ func (c *Controller) SetMemory(capacityBytes, liveBytes int) {
 	c.memory.capacityBytes, c.memory.unreservedBytes = capacityBytes, max(0, liveBytes-c.memory.reservedBytes)
 }
 
-// TryReserve is Admit for more bytes of work that has already been admitted, so it ignores the delay. It
-// requires room for headroomBytes more, which it does not take.
+// TryReserve is Admit for memory that admitted work is about to allocate, so it ignores the delay. It requires room for
+// headroomBytes more, which it does not take. Even the only request of its class must fit within GetMaxBytes.
 func (c *Controller) TryReserve(class Class, sizeBytes, headroomBytes int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	canHold := c.memory.canHold(class, sizeBytes+headroomBytes)
+	canHold := c.memory.canHold(class, sizeBytes+headroomBytes) && (class <= Edit || sizeBytes <= c.getMaxBytes())
 	if canHold {
 		c.memory.addBytes(class, sizeBytes)
 	}
 	return canHold
+}
+
+// GetMaxBytes returns the most that can be allocated now within the memory of the process, once the cache has given way.
+func (c *Controller) GetMaxBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getMaxBytes()
+}
+
+func (c *Controller) getMaxBytes() int {
+	return c.memory.getFreeBytes(Control) + c.GetCachedBytes() + c.memory.getOverdraftBytes()
+}
+
+// GetLimitBytes returns what GetMaxBytes would be on an empty node.
+func (c *Controller) GetLimitBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.memory.capacityBytes + c.memory.getOverdraftBytes()
 }
 
 // Reserve accounts for bytes that the node holds whether or not it has the capacity. The caller must Release them.

@@ -92,9 +92,6 @@ func (h *Handler) attemptCompaction(ctx context.Context, target httpapi.Target, 
 		return result, failure
 	}
 	isLarge := loaded.Content.MemoryBytes() > maxRecheckedBytes
-	if failure = memory.resizeReservation(ctx, 2*memory.GetSizeBytes()); failure != nil {
-		return result, failure
-	}
 	snapshot, failure := loaded.createSnapshot(invalidEntries)
 	if failure != nil {
 		return result, failure
@@ -123,7 +120,7 @@ func (d *loadedDocument) createSnapshot(invalidEntries []*wire.Edit) (*wire.Snap
 	for _, entry := range invalidEntries {
 		d.Content.ArchiveData(strconv.FormatUint(entry.Seq, 10), entry.Data)
 	}
-	data, err := d.Content.Compact()
+	data, err := d.Content.EncodeCompacted()
 	if err != nil {
 		return nil, protocol.NewError(protocol.CodeSnapshotIncomplete, "%v", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -40,6 +41,8 @@ type mergeQueue struct {
 type mergeMemory struct {
 	*capacity.Reservation
 	queue *mergeQueue
+	// inputBytes is the part of the reservation for the request's own update.
+	inputBytes int
 	// granted is nil unless the request is in the queue. It is closed once grantedBytes equals requestedBytes.
 	granted chan struct{}
 	// mergeQueue.mutex guards these fields.
@@ -54,7 +57,7 @@ func (h *Handler) newMergeMemory() *mergeMemory {
 	return &mergeMemory{Reservation: h.config.Gate.NewReservation(admission.Background), queue: &h.merges}
 }
 
-// requestShare sets the request's size in the queue. After false, the caller must call waitForShare.
+// requestShare sets the size of the request's document in the queue. After false, the caller must call waitForShare.
 func (m *mergeMemory) requestShare(sizeBytes int) (isGranted bool) {
 	return m.updateShare(sizeBytes, false)
 }
@@ -63,7 +66,7 @@ func (m *mergeMemory) requestShare(sizeBytes int) (isGranted bool) {
 func (m *mergeMemory) recordShare(sizeBytes int) { m.updateShare(sizeBytes, true) }
 
 func (m *mergeMemory) updateShare(sizeBytes int, isAllocated bool) (isGranted bool) {
-	if m.granted == nil && sizeBytes <= maxUnqueuedBytes {
+	if sizeBytes += m.inputBytes; m.granted == nil && sizeBytes <= maxUnqueuedBytes {
 		return true
 	}
 	q := m.queue
@@ -105,6 +108,27 @@ func (m *mergeMemory) TryResize(sizeBytes int) *protocol.Error {
 	return nil
 }
 
+// reserveInput precedes the parsing of the request's update, whose own bytes the request has reserved. It covers the update's part of a plan too.
+func (h *Handler) reserveInput(ctx context.Context, m *mergeMemory, data []byte) *protocol.Error {
+	release, failure := h.admitRequestInput(ctx, len(data))
+	if failure != nil {
+		return failure
+	}
+	m.inputBytes = yjs.MeasureUpdate(data, nil).GetPeakBytes() - len(data)
+	release()
+	if !m.requestShare(0) {
+		if failure := m.waitForShare(ctx); failure != nil {
+			return failure
+		}
+	}
+	return m.resizeReservation(ctx, m.inputBytes)
+}
+
+// reserveDocument sets the reservation for a merge of cost.
+func (m *mergeMemory) reserveDocument(ctx context.Context, cost yjs.Cost) *protocol.Error {
+	return m.resizeReservation(ctx, m.inputBytes+cost.GetPeakBytes())
+}
+
 // resizeReservation is resizeBeforeDeadline. Meanwhile, younger requests cannot keep taking the memory that the oldest one needs.
 func (m *mergeMemory) resizeReservation(ctx context.Context, sizeBytes int) *protocol.Error {
 	if m.TryResize(sizeBytes) == nil {
@@ -135,6 +159,11 @@ func (m *mergeMemory) setWait(isResizing bool, cancelWait context.CancelFunc) {
 // Release empties the reservation and leaves the queue. It is idempotent.
 func (m *mergeMemory) Release() {
 	m.Reservation.Release()
+	m.inputBytes = 0
+	m.leaveQueue()
+}
+
+func (m *mergeMemory) leaveQueue() {
 	if m.granted == nil {
 		return
 	}

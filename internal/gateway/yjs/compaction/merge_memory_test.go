@@ -53,8 +53,10 @@ func TestRequestsWithoutMemoryDoNotDecodeTheirDocument(t *testing.T) {
 	}
 	require.Nil(t, storeUpdate(documentID, encodeMapEntries(100_000)))
 	loop.SetMemory(4<<20, 0)
+	require.Contains(t, storeUpdate(documentID, yjstest.EncodeInsertion(2, 0, "x")).GetMessage(), "memory_mb leaves it at most 4 MiB")
+	loop.SetMemory(9<<20, 0)
 	startBytes := getAllocatedBytes()
-	require.Nil(t, storeUpdate(documentID, yjstest.EncodeInsertion(2, 0, "x")), "a single request may exceed the budget")
+	require.Nil(t, storeUpdate(documentID, yjstest.EncodeInsertion(2, 0, "x")), "a single request may use the overdraft")
 	requestBytes := getAllocatedBytes() - startBytes
 
 	appends, results := make(chan func(), requestCount+1), make(chan *protocol.Error, requestCount+1)

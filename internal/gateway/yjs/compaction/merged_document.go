@@ -59,6 +59,15 @@ func (d *MergedDocument) ApplyPage(page *wire.Page, worker *capacity.Worker, vis
 	}
 }
 
+// MeasurePage returns the most that ApplyPage adds to the cost of a merge. worker may be nil.
+func MeasurePage(page *wire.Page, worker *capacity.Worker) (cost yjs.Cost) {
+	for entry := range page.ListEntries() {
+		worker.Yield()
+		cost = cost.Add(yjs.MeasureUpdate(entry.Data, worker.Yield))
+	}
+	return cost
+}
+
 // ApplyFlags takes the wire.DocumentFlag bits of the document.
 func (d *MergedDocument) ApplyFlags(flags uint32) {
 	if flags&wire.FlagYjs != 0 {
@@ -113,7 +122,7 @@ type loadOptions struct {
 	worker *capacity.Worker
 	// keepsDeleted makes the merge keep deleted content, although the document may not yet.
 	keepsDeleted bool
-	// memory grows by the size of the merge. The caller releases it.
+	// memory grows by the peak of the merge, which lets the caller encode it. The caller releases it.
 	memory *mergeMemory
 	// prepare, unless it is nil, runs when the first page has arrived, and may end the read.
 	prepare func() *protocol.Error
@@ -172,8 +181,10 @@ func (h *Handler) loadDocument(ctx context.Context, options loadOptions) (*loade
 		if page.Snapshot != nil {
 			loaded.snapshotSeq, loaded.snapshotBytes, loaded.source.SnapshotIndex = page.Snapshot.Seq, len(page.Snapshot.Data), page.SnapshotIndex
 		}
-		otherBytes := options.memory.GetSizeBytes() - loaded.Content.MemoryBytes()
 		if pagememo.IsLarge(page) {
+			if failure := options.memory.reserveDocument(ctx, loaded.Content.GetCost().Add(MeasurePage(page, worker))); failure != nil {
+				return nil, failure
+			}
 			loaded.ApplyPage(page, worker, options.visit)
 		} else {
 			loaded.ApplyPage(page, nil, options.visit)
@@ -186,7 +197,7 @@ func (h *Handler) loadDocument(ctx context.Context, options loadOptions) (*loade
 		if loaded.StoredBytes > maxDeadlineBytes || read.Limit == nil && loaded.Seq < loaded.lastSeq {
 			disableDeadline(ctx)
 		}
-		if failure := options.memory.resizeReservation(ctx, otherBytes+loaded.Content.MemoryBytes()); failure != nil {
+		if failure := options.memory.reserveDocument(ctx, loaded.Content.GetCost()); failure != nil {
 			return nil, failure
 		}
 		if loaded.Seq >= loaded.lastSeq || loaded.format == formatOpaque {

@@ -123,12 +123,12 @@ func (m *merger) extendDocument(merged *sharedMerge, head *wire.Page) {
 	}
 	merged.snapshot = nil
 	merged.loaded, merged.failure = h.loadDocument(h.ctx, options)
-	// A merge that is complete must not hold up those in the mergeQueue.
-	merged.memory.Release()
 	if merged.failure == nil {
-		merged.memory.Resize(merged.loaded.Content.MemoryBytes())
+		// A merge that is complete must not hold up those in the mergeQueue.
+		merged.memory.leaveQueue()
 		return
 	}
+	merged.memory.Release()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.forgetDocument(merged)
@@ -154,7 +154,6 @@ func (d *sharedMerge) encodeDifference(vector yjs.StateVector) *wire.Snapshot {
 	}
 	if d.snapshot == nil {
 		d.snapshot = &wire.Snapshot{Seq: d.loaded.Seq, Data: d.loaded.Content.EncodeDifference(nil)}
-		d.memory.Resize(d.memory.GetSizeBytes() + len(d.snapshot.Data))
 	}
 	return d.snapshot
 }

@@ -53,6 +53,9 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 		memory: memory,
 		// The first page settles most opaque documents, which so hold no memory during a round trip.
 		prepare: func() *protocol.Error {
+			if failure := h.reserveInput(ctx, memory, snapshot.Data); failure != nil {
+				return failure
+			}
 			release, failure := h.admitRequestInput(ctx, len(snapshot.Data))
 			if failure != nil {
 				return failure
@@ -61,7 +64,7 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 			if update, err = yjs.ParseUpdate(snapshot.Data); err == nil {
 				candidate.Apply(update)
 			}
-			return memory.TryResize(max(0, candidate.MemoryBytes()-len(snapshot.Data)))
+			return nil
 		},
 		visit: func(entry *wire.Edit, stored, _ *yjs.Update) {
 			if missingSeq == 0 && entry.Seq <= snapshot.Seq && stored != nil && !containsUpdate(&candidate, stored) {
@@ -100,7 +103,7 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 	}
 	// Y.mergeUpdates keeps deleted content, which later readers would receive with the snapshot.
 	if !loaded.Content.KeepsDeleted {
-		if compacted, err := candidate.Compact(); err == nil && candidate.HasDiscardedContent() {
+		if compacted, err := candidate.EncodeCompacted(); err == nil && candidate.HasDiscardedContent() {
 			snapshot.Data = compacted
 		}
 	}

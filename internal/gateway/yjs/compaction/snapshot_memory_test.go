@@ -11,7 +11,6 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
@@ -45,5 +44,5 @@ func TestYjsSnapshotStaysWithinTheMemoryBudget(t *testing.T) {
 	})
 	failure = handler.PrepareSnapshot(t.Context(), &target, snapshot, nil)
 	require.True(t, failure == nil || failure.Retryable, "%v", failure)
-	knownbug.ExpectFailure(t, symptom)
+	require.NoError(t, symptom)
 }

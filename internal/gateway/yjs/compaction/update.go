@@ -24,6 +24,11 @@ func GetAppendFlags(keepsDeleted bool) uint32 {
 // StoreUpdate implements httpapi.Yjs.
 func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data []byte) (seq uint64, failure *protocol.Error) {
 	ctx = attachDeadline(ctx, target, len(data))
+	memory := h.newMergeMemory()
+	defer memory.Release()
+	if failure := h.reserveInput(ctx, memory, data); failure != nil {
+		return 0, failure
+	}
 	release, failure := h.admitRequestInput(ctx, len(data))
 	if failure != nil {
 		return 0, failure
@@ -35,12 +40,6 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	}
 	// Concatenated updates are no state.
 	target.RequiresGCChoice = target.RequiresGCChoice && bytes.Equal(update.Encode(), data)
-	memory := h.newMergeMemory()
-	defer memory.Release()
-	// The request has reserved data itself.
-	if failure := memory.TryResize(max(0, update.MemoryBytes()-len(data))); failure != nil {
-		return 0, failure
-	}
 	if !target.IsDryRun && update.HasDeletions() {
 		h.compactor.addWriter(target.DocumentID)
 		defer h.compactor.removeWriter(target.DocumentID)
@@ -84,6 +83,9 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 func (h *Handler) AppendToFullDocument(ctx context.Context, target httpapi.Target, update []byte) *protocol.Error {
 	memory := h.newMergeMemory()
 	defer memory.Release()
+	if failure := h.reserveInput(ctx, memory, update); failure != nil {
+		return failure
+	}
 	loaded, failure := h.loadDocument(ctx, loadOptions{
 		documentID: target.DocumentID, historyID: target.HistoryID, memory: memory, keepsDeleted: target.KeepsDeleted,
 		first: &wire.Read{Create: target.HistoryID == 0},
@@ -177,9 +179,10 @@ func (d *MergedDocument) planUpdate(update *yjs.Update) (request *wire.Append, h
 	if missing.IsEmpty() {
 		return nil, false, nil
 	}
+	hasOwnDeletions := missing.HasDeletions() // The blocks of update are free before the plan has its own.
 	added, sizeBytes := d.Content.PlanMerge([]*yjs.Update{update})
 	hasDeletions = added.HasDeletions()
-	if hasDeletions && !missing.HasDeletions() && !d.Content.HasDependencies(added) {
+	if hasDeletions && !hasOwnDeletions && !d.Content.HasDependencies(added) {
 		added = added.SelectInsertions(nil) // The owner would take the derived deletions for those of a replacement.
 	}
 	request, failure = d.createAppend(added, sizeBytes)

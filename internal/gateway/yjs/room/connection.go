@@ -173,8 +173,8 @@ func (c *connection) closeAfterEnd(err error) {
 	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
 		failure := newViolation(err)
 		c.closeWithCode(yprotocol.GetTerminalCloseCode(failure), failure)
-	} else if errors.Is(err, capacity.ErrNoMemory) {
-		c.closeWithError(capacity.ErrNoMemory)
+	} else if refusal, _ := errors.AsType[*protocol.Error](err); refusal.GetCode() == protocol.CodeOverloaded {
+		c.closeWithError(refusal)
 	} else {
 		c.closeWithError(nil)
 	}
@@ -253,6 +253,14 @@ func (c *connection) handleStep1(payload []byte) *protocol.Error {
 func (c *connection) handleUpdate(messageType yjs.MessageType, payload []byte) *protocol.Error {
 	if len(payload) <= socket.MaxBorrowedBytes {
 		payload = bytes.Clone(payload)
+	}
+	if len(payload) > protocol.MaxEditBytes {
+		// Smaller ones are decoded a few at a time, within the garbage collector's headroom.
+		memory := c.handler.config.Gate.NewReservation(admission.Read)
+		defer memory.Release()
+		if failure := memory.WaitToResize(c.handler.ctx, yjs.MeasureUpdate(payload, nil).RetainedBytes-len(payload)); failure != nil {
+			return failure
+		}
 	}
 	switch update, err := c.subtractStored(payload); {
 	case err != nil:

@@ -83,9 +83,9 @@ type Handler struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	releaser sync.WaitGroup
-	// roomBytes is the memory of all rooms.
-	roomBytes atomic.Int64
-	refusals  *yprotocol.RefusalLimiter
+	// roomBytes is the memory of all rooms, and unadmittedBytes the sum of room.unadmittedBytes.
+	roomBytes, unadmittedBytes atomic.Int64
+	refusals                   *yprotocol.RefusalLimiter
 	// unfinishedDownloads holds the start of each client's first transfer since its last complete one.
 	unfinishedDownloads *lru.Cache[downloadKey, time.Time]
 

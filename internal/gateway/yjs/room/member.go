@@ -125,6 +125,7 @@ func (r *room) synchronizeMember(c *connection) {
 // encodeDifference returns the whole document to a client that has nothing or lacks a lot. That
 // encoding is shared, so many such clients cost no more memory than one.
 func (r *room) encodeDifference(vector yjs.StateVector) []byte {
+	defer r.reserveEncoding()()
 	document := &r.merged.Content
 	if len(vector) > 0 {
 		if difference := document.EncodeDifference(vector); len(difference) <= maxDifferenceBytes {

@@ -57,8 +57,8 @@ type room struct {
 	keepaliveTimer *time.Timer
 	held           heldPresence
 	memory         *capacity.Reservation
-	// admittedBytes is the part of memory for which the budget had room.
-	admittedBytes int
+	// unadmittedBytes is the part of memory for which the budget was not asked.
+	unadmittedBytes int
 
 	mutex  sync.Mutex
 	merged compaction.MergedDocument
@@ -119,8 +119,7 @@ func (r *room) processInbox() {
 		if r.hasEnded = r.failure.Load() != nil || r.isReleased(); r.hasEnded {
 			r.keepaliveTimer.Stop()
 			r.closeSubscription()
-			r.handler.roomBytes.Add(-int64(r.memory.GetSizeBytes()))
-			r.memory.Release()
+			r.resizeMemory(0)
 		}
 		time.Sleep(interval - time.Since(startedAt))
 	}
@@ -154,9 +153,12 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 	if r.isCreated && r.subscription == nil {
 		r.openSubscription()
 	}
-	isAdmitted := r.head != nil && r.merged.Seq >= r.head.Seq
+	wasLoaded := r.head != nil && r.merged.Seq >= r.head.Seq
+	var refusal *protocol.Error
 	if batch.pageBytes > largeBatchBytes {
-		isAdmitted = r.reservePages(batch.pageBytes) || isAdmitted
+		if refusal = r.reservePages(&batch); refusal != nil {
+			batch.pages = nil
+		}
 		defer r.handler.config.Compaction.AdmitInput(batch.pageBytes)()
 	}
 
@@ -183,7 +185,7 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 	r.applyPresence(r.alignPresence(&batch))
 	if failure := problem.FromWire(batch.failure); failure != nil {
 		r.closeMembers(failure)
-	} else if failure := r.chargeMemory(isAdmitted); failure != nil {
+	} else if failure := cmp.Or(refusal, r.chargeMemory(wasLoaded)); failure != nil {
 		r.abandonLoad()
 		r.closeMembers(failure)
 	} else if r.hasReachedHead() {

@@ -78,6 +78,7 @@ func (r *room) estimateSnapshot() (snapshotBytes, storedBytes int, isDue bool) {
 	if r.bytesUntilCheck > 0 || storedBytes < minSavingBytes || !r.hadWriter || !r.merged.IsCompactable() || r.failure.Load() != nil {
 		return 0, 0, false
 	}
+	defer r.reserveEncoding()()
 	snapshot, _ := r.merged.Content.Compact() // The compaction itself reports an error.
 	requiredSaving := getRequiredSaving(len(snapshot))
 	r.bytesUntilCheck = requiredSaving / 2

@@ -29,20 +29,44 @@ func TestSmallRoomThatExceedsTheBudgetFreesItsHistory(t *testing.T) {
 	require.Empty(t, lockedDocument{failed}.StateVector())
 }
 
+const budgetBytes = 4 * unadmittedDivisor * maxUnadmittedBytes
+
 func TestRoomWhoseHeadArrivesAloneLoadsOnlyUpToMaxUnadmittedBytes(t *testing.T) {
 	for sizeBytes, isLoadExpected := range map[int]bool{maxUnadmittedBytes / 4: true, 2 * maxUnadmittedBytes: false} {
 		loop := capacitytest.NewLoop()
 		r := newRoom(newHandler(t, loop), "notes")
-		loop.SetMemory(1<<20, 0)
+		loop.SetMemory(budgetBytes, 0)
 		r.inbox.headSeq.Store(1)
 		r.processEvents(events{head: &wire.Page{}})
 		require.Nil(t, r.failure.Load())
 		require.False(t, r.isLoaded.Load())
-		loop.SetMemory(1<<20, 1<<20)
+		loop.SetMemory(budgetBytes, budgetBytes)
 		edit := &wire.Edit{Seq: 1, Data: yjstest.EncodeInsertion(1, 0, strings.Repeat("x", sizeBytes))}
 		r.processEvents(events{pages: []*wire.Page{{Seq: 1, Edits: []*wire.Edit{edit}}}})
 		require.Equal(t, isLoadExpected, r.isLoaded.Load())
 		require.Equal(t, isLoadExpected, r.failure.Load() == nil)
 		require.Equal(t, isLoadExpected, len(lockedDocument{r}.StateVector()) > 0)
 	}
+}
+
+func TestRoomsOfAFullNodeShareOneAllowanceAndKeepTyping(t *testing.T) {
+	const roomCount, pasteBytes = 40, maxUnadmittedBytes / 4
+	loop := capacitytest.NewLoop()
+	handler := newHandler(t, loop)
+	loop.SetMemory(budgetBytes, budgetBytes)
+	growRoom := func(sizeBytes int) (isOpen bool) {
+		r := newRoom(handler, "notes")
+		r.processEvents(events{head: &wire.Page{}})
+		edit := &wire.Edit{Seq: 1, Data: yjstest.EncodeInsertion(1, 0, strings.Repeat("x", sizeBytes))}
+		r.processEvents(events{pages: []*wire.Page{{Seq: 1, Edits: []*wire.Edit{edit}}}})
+		return r.failure.Load() == nil
+	}
+	openCount := 0
+	for range roomCount {
+		if growRoom(pasteBytes) {
+			openCount++
+		}
+	}
+	require.InDelta(t, budgetBytes/unadmittedDivisor/pasteBytes, openCount, 1)
+	require.True(t, growRoom(1000))
 }
