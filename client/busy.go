@@ -29,6 +29,8 @@ type throttle struct {
 	openingCount int
 	// Each held function sends at most one Open or Request. Those of sessions with unacknowledged edits go first.
 	heldForEdits, heldOthers []func()
+	// heldForCredits has the Requests beyond Limits.MaxRequests, oldest first. Opens pass them.
+	heldForCredits []*pendingRequest
 }
 
 func (t *throttle) recordBusy(notice *protocol.Busy) {
@@ -58,7 +60,17 @@ func (c *connection) canSendRequest() bool {
 	return !c.isBusy() || c.openingCount+len(c.requests) < c.maxRequests
 }
 
+func (c *connection) hasRequestCredit() bool {
+	limit := int(c.hello.GetLimits().GetMaxRequests())
+	return limit == 0 || len(c.requests) < limit
+}
+
 func (c *connection) sendHeldRequests() {
+	for len(c.heldForCredits) > 0 && c.hasRequestCredit() {
+		pending := c.heldForCredits[0]
+		c.heldForCredits[0], c.heldForCredits = nil, c.heldForCredits[1:]
+		c.sendPendingRequest(pending)
+	}
 	for _, queue := range [...]*[]func(){&c.heldForEdits, &c.heldOthers} {
 		for len(*queue) > 0 && c.canSendRequest() {
 			send := (*queue)[0]

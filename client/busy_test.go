@@ -172,3 +172,26 @@ func TestQueueingDelayDecaysBetweenFrequentPings(t *testing.T) {
 		require.NotEmpty(t, dials)
 	})
 }
+
+func TestRequestsBeyondTheCreditsWaitInOrderAndHoldNoOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dials := startScriptedClient(t)
+		conn, hello := <-dials, newHello("paris")
+		hello.GetHello().Limits = &protocol.Limits{MaxRequests: 1}
+		sendFrame(conn, hello)
+		conn.takeMessages()
+		for _, documentID := range []string{"first", "second", "third"} {
+			go c.Locate(t.Context(), documentID) //nolint:errcheck // Only the order of the requests matters.
+			synctest.Wait()
+		}
+		request := conn.takeOnlyMessage(t)
+		openSession(t, c, "notes", client.SessionOptions{})
+		require.NotNil(t, conn.takeOnlyMessage(t).GetOpen())
+		for _, expectedID := range []string{"second", "third"} {
+			response := &protocol.Response{Error: protocol.NewError(protocol.CodeNotFound, "missing")}
+			sendFrame(conn, &protocol.ServerMessage{Id: request.Id, Body: &protocol.ServerMessage_Response{Response: response}})
+			request = conn.takeOnlyMessage(t)
+			require.Equal(t, expectedID, request.GetRequest().GetDocumentId())
+		}
+	})
+}

@@ -154,6 +154,8 @@ type pendingRequest struct {
 func (c *connection) sendPendingRequest(pending *pendingRequest) {
 	switch {
 	case pending.request == nil:
+	case !c.hasRequestCredit():
+		c.heldForCredits = append(c.heldForCredits, pending)
 	case !c.canSendRequest():
 		c.holdRequest(func() { c.sendPendingRequest(pending) }, false)
 	default:

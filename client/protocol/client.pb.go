@@ -1105,8 +1105,10 @@ type Limits struct {
 	MaxSessions uint32 `protobuf:"varint,4,opt,name=max_sessions,json=maxSessions,proto3" json:"max_sessions,omitempty"`
 	// Edits of one session from the first unacknowledged one to the last one sent.
 	MaxUnacknowledgedEdits uint32 `protobuf:"varint,5,opt,name=max_unacknowledged_edits,json=maxUnacknowledgedEdits,proto3" json:"max_unacknowledged_edits,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Unanswered Requests on one connection. One more gets "overloaded" at once. 0 means that the node stops reading instead.
+	MaxRequests   uint32 `protobuf:"varint,280,opt,name=max_requests,json=maxRequests,proto3" json:"max_requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Limits) Reset() {
@@ -1170,6 +1172,13 @@ func (x *Limits) GetMaxSessions() uint32 {
 func (x *Limits) GetMaxUnacknowledgedEdits() uint32 {
 	if x != nil {
 		return x.MaxUnacknowledgedEdits
+	}
+	return 0
+}
+
+func (x *Limits) GetMaxRequests() uint32 {
+	if x != nil {
+		return x.MaxRequests
 	}
 	return 0
 }
@@ -4267,13 +4276,14 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"Coordinate\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x11R\x06vector\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\rR\x06height\"\xe5\x01\n" +
+	"\x06height\x18\x02 \x01(\rR\x06height\"\x89\x02\n" +
 	"\x06Limits\x12$\n" +
 	"\x0emax_edit_bytes\x18\x01 \x01(\rR\fmaxEditBytes\x12*\n" +
 	"\x11max_message_bytes\x18\x02 \x01(\rR\x0fmaxMessageBytes\x12,\n" +
 	"\x12max_presence_bytes\x18\x03 \x01(\rR\x10maxPresenceBytes\x12!\n" +
 	"\fmax_sessions\x18\x04 \x01(\rR\vmaxSessions\x128\n" +
-	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\"\xbd\x04\n" +
+	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\x12\"\n" +
+	"\fmax_requests\x18\x98\x02 \x01(\rR\vmaxRequests\"\xbd\x04\n" +
 	"\x04Open\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +

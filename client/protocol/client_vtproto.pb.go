@@ -502,6 +502,7 @@ func (m *Limits) CloneVT() *Limits {
 	r.MaxPresenceBytes = m.MaxPresenceBytes
 	r.MaxSessions = m.MaxSessions
 	r.MaxUnacknowledgedEdits = m.MaxUnacknowledgedEdits
+	r.MaxRequests = m.MaxRequests
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2611,6 +2612,13 @@ func (m *Limits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRequests != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRequests))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.MaxUnacknowledgedEdits != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxUnacknowledgedEdits))
@@ -5803,6 +5811,9 @@ func (m *Limits) SizeVT() (n int) {
 	}
 	if m.MaxUnacknowledgedEdits != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxUnacknowledgedEdits))
+	}
+	if m.MaxRequests != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRequests))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9173,6 +9184,25 @@ func (m *Limits) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxUnacknowledgedEdits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRequests", wireType)
+			}
+			m.MaxRequests = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRequests |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/auth/authtest"
@@ -138,6 +138,9 @@ func TestSpilledClientIsAskedOnceToUseAnotherSite(t *testing.T) {
 	require.GreaterOrEqual(t, durations[0], uint32(60_000))
 }
 
+// requestCredits is Limits.MaxRequests, within which the client libraries stay.
+const requestCredits = 1000
+
 // sendStalledReads sends requestCount reads that the fabric answers only once the returned function has been called.
 func sendStalledReads(f *fixture, s *testSocket, requestCount int, token string) (resume func()) {
 	var answers []func()
@@ -184,17 +187,19 @@ func TestUnansweredRequestsDoNotStopTheEditsOfTheirConnection(t *testing.T) {
 	readUntil(s, (*protocol.ServerMessage).GetOpened)
 	checkTimeout := resumeAfterTimeout(sendStalledReads(f, s, requestCount, ""))
 	s.sendMessages(formatAppend(1, 40_000))
-	var symptom error
 	for answerCount := 0; answerCount <= requestCount; {
 		if message := s.readMessage(); message.GetAppendResult() != nil {
-			symptom = checkTimeout()
+			require.NoError(t, checkTimeout())
 			answerCount++
-		} else if response := message.GetResponse(); response != nil {
-			require.Equal(t, protocol.CodeNotFound, response.Error.GetCode(), "a refused request would lose its turn")
+		} else if failure := message.GetResponse().GetError(); failure.GetCode() == protocol.CodeOverloaded {
+			require.GreaterOrEqual(t, message.Id-100, uint32(requestCredits), "a refused request would lose its turn")
+			require.Positive(t, failure.RetryAfterMs)
+			answerCount++
+		} else if failure != nil {
+			require.Equal(t, protocol.CodeNotFound, failure.Code)
 			answerCount++
 		}
 	}
-	knownbug.ExpectFailure(t, symptom)
 }
 
 func readResponseWithID(s *testSocket, id uint32) *protocol.Response {
@@ -208,26 +213,28 @@ func readResponseWithID(s *testSocket, id uint32) *protocol.Response {
 func TestRequestBehindHundredsOfOthersIsAnsweredWithinTheRequestTimeout(t *testing.T) {
 	f, _ := startGatedGateway(t)
 	s := f.dialSocket()
-	checkTimeout := resumeAfterTimeout(sendStalledReads(f, s, 600, ""))
+	resume := sync.OnceFunc(sendStalledReads(f, s, 600, ""))
+	defer resume()
+	checkTimeout := resumeAfterTimeout(resume)
 	s.sendMessages(`id: 9000 request { document_id: "healthy" read {} }`)
 	readResponseWithID(s, 9000)
-	knownbug.ExpectFailure(t, checkTimeout())
+	require.NoError(t, checkTimeout())
 }
 
-func TestRequestWhoseTokenExpiresBehindHundredsOfOthersIsRefused(t *testing.T) {
+// A request that waited for a credit could run after its token has expired.
+func TestRequestBeyondTheCreditsIsRefusedAndNeverRuns(t *testing.T) {
 	t.Parallel()
 	issuer := authtest.NewIssuer(t)
 	f := startGateway(t, gateway.Config{Verifier: issuer.Verifier})
-	s := f.dialSocket()
-	resume := sendStalledReads(f, s, 520, issuer.IssueToken("stalled", time.Hour, auth.Read))
-	token := issuer.IssueToken("notes", 3*time.Second, auth.Admin)
+	s, token := f.dialSocket(), issuer.IssueToken("notes", time.Hour, auth.Admin)
+	s.sendMessages(fmt.Sprintf(`id: 1 request { document_id: "notes" token: %q create {} }`, token))
+	require.Nil(t, readResponseWithID(s, 1).Error)
+	resume := sendStalledReads(f, s, requestCredits+100, issuer.IssueToken("stalled", time.Hour, auth.Read))
 	s.sendMessages(fmt.Sprintf(`id: 9000 request { document_id: "notes" token: %q delete {} }`, token))
-	require.Eventually(t, func() bool {
-		_, failure := issuer.Verifier.Authorize(token, "notes", auth.Admin)
-		return failure != nil
-	}, testTimeout, 10*time.Millisecond)
+	require.Equal(t, protocol.CodeOverloaded, readResponseWithID(s, 9000).Error.GetCode())
 	resume()
-	require.Equal(t, protocol.CodeTokenExpired, readResponseWithID(s, 9000).Error.GetCode())
+	s.sendMessages(fmt.Sprintf(`id: 9001 request { document_id: "notes" token: %q read {} }`, token))
+	require.Nil(t, readResponseWithID(s, 9001).Error)
 }
 
 func TestWaitingRequestsHoldLittleOfTheMemoryBudget(t *testing.T) {
@@ -235,12 +242,16 @@ func TestWaitingRequestsHoldLittleOfTheMemoryBudget(t *testing.T) {
 	f, loop := startGatedGateway(t)
 	s := f.dialSocket()
 	resume := sendStalledReads(f, s, requestCount, "")
-	// The Pong answers the Ping, or is the heartbeat of a connection that the node has stopped reading.
 	s.sendMessages(`ping { nonce: 1 }`)
-	readUntil(s, (*protocol.ServerMessage).GetPong)
+	answerCount := 0
+	for message := s.readMessage(); message.GetPong() == nil; message = s.readMessage() {
+		if message.GetResponse() != nil {
+			answerCount++
+		}
+	}
 	reservedBytes := loop.GetReservedBytes(admission.Read)
 	resume()
-	for range requestCount {
+	for range requestCount - answerCount {
 		readUntil(s, (*protocol.ServerMessage).GetResponse)
 	}
 	require.Less(t, reservedBytes, 2<<20)

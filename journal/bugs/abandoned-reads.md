@@ -6,10 +6,10 @@
 
 **Cause.** A queued transfer lasted for as long as its link made progress, whether or not anybody waited for it.
 
-**Fix.** A read has a `Demand`, which its refusal or the closing of its session cancels. A transfer without demand ends after 5 s if it is queued, and after one minute if it has had a chunk. The later read now takes 0.2 s.
+**Fix.** A read has a `Demand`, which its refusal or the closing of its session cancels. A transfer without demand ends after 5 s. The later read now takes 0.2 s.
 
 The receiver delays its answer to a stream's keepalive until the next chunk or the end of the transfer. The sender thus learns of the end at once, with no further message. A router's stream to its gateway is demand too, so the end passes through both tiers.
 
-**Cost.** A client that retries more than 5 s after a refusal loses its turn in the queue. The up to eight transfers that have begun still delay others for a minute, or two behind a router.
+**Cost.** A client that retries more than 5 s after a refusal loses its turn in the queue. Its transfer then continues from what has arrived. A first fix let a transfer that had begun run for a minute instead, and eight of those still blocked the link.
 
-**Test.** `TestAbandonedReadsLeaveTheQueueOfTransfers` in `internal/node/fabric`. `TestReadIsNotDelayedByAbandonedActiveTransfers` is expected to fail.
+**Test.** `TestAbandonedReadsLeaveTheQueueOfTransfers` and `TestReadIsNotDelayedByAbandonedActiveTransfers` in `internal/node/fabric`.

@@ -6,8 +6,6 @@
 
 **Cause.** [An attempt to keep reading such a connection](requests-stop-connection.md) checked each token on arrival, and then queued the request without a time limit.
 
-**Fix.** The queue is removed. Excess requests stay in the socket and are checked when they are read. Only the one that has been read waits after its check, until an earlier operation ends.
+**Fix.** The queue is removed. A request runs or is refused when it is read.
 
-**Cost.** The bug that the queue had fixed is open again.
-
-**Test.** `TestRequestWhoseTokenExpiresBehindHundredsOfOthersIsRefused` in `internal/gateway`.
+**Test.** `TestRequestBeyondTheCreditsIsRefusedAndNeverRuns` in `internal/gateway`.

@@ -29,7 +29,8 @@ slow link. An HTTP status 102 as the first byte was rejected, because common cli
 Cost: a request that would have succeeded between 4.5 and 5 s needs a retry, and so does a read whose transfer takes longer than that.
 
 A backup still waits for as long as chunks arrive, and a write still has 1 s more for each 2 MiB. It could not succeed otherwise,
-because a retry sends its bytes again. `TestLargeWriteIsAnsweredWithinTheRequestTimeout` is expected to fail for that reason.
+because a retry sends its bytes again. `TestLargeWriteOnASlowLinkIsAnsweredWithinTheRequestTimeout` is expected to fail for that reason.
+A write whose router finds no quorum loses that time, and is refused like a small one (`TestLargeWriteIsAnsweredWithinTheRequestTimeout`).
 
 ## Test
 

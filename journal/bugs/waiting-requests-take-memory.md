@@ -6,8 +6,6 @@
 
 **Cause.** [An attempt to keep reading such a connection](requests-stop-connection.md) held 6 KB for each queued request: 48 MiB for a connection, where the limit had been 1 MiB.
 
-**Fix.** The queue is removed, so excess requests stay in the socket.
-
-**Cost.** The bug that the queue had fixed is open again.
+**Fix.** The queue is removed. The client libraries hold the excess, and a connection has at most 2 MiB of requests.
 
 **Test.** `TestWaitingRequestsHoldLittleOfTheMemoryBudget` in `internal/gateway`.

@@ -23,7 +23,7 @@ func (g *Gate) AdmitHandshake(wait time.Duration) Arrival {
 	arrivedAt, isAdmitted := time.Now().Add(-wait), false
 	if !g.IsHung() && g.WaitForAdmission(context.Background(), Arrival{Wait: wait}, admission.Read, 0) == nil {
 		var hasExpired atomic.Bool
-		isAdmitted = g.waitForStart(func(start func()) {
+		isAdmitted = g.waitForStart(MaxAdmissionWait, func(start func()) {
 			g.QueueHandshake(sliceDuration, start, func() {
 				hasExpired.Store(true)
 				start()

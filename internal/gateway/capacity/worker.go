@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -32,21 +33,21 @@ func (w *Worker) Yield() {
 	if w == nil || time.Until(w.sliceEnd) > 0 {
 		return
 	}
-	w.gate.waitForStart(func(start func()) { w.gate.GrantCPU(w.class, sliceDuration, start) })
+	w.gate.waitForStart(math.MaxInt64, func(start func()) { w.gate.GrantCPU(w.class, sliceDuration, start) })
 	w.sliceEnd = time.Now().Add(sliceDuration)
 }
 
-// waitForStart returns true when the event loop calls the start that it got from post, or false if it hangs
-// or has stopped.
-func (g *Gate) waitForStart(post func(start func())) bool {
-	started := make(chan struct{})
+// waitForStart returns true when the event loop calls the start that it got from post, or false if it hangs,
+// has stopped or exceeds timeout.
+func (g *Gate) waitForStart(timeout time.Duration, post func(start func())) bool {
+	started, postedAt := make(chan struct{}), time.Now()
 	post(func() { close(started) })
 	for !g.IsClosed() {
 		select {
 		case <-started:
 			return true
 		case <-time.After(hangDuration):
-			if g.IsHung() {
+			if g.IsHung() || time.Since(postedAt) >= timeout {
 				return false
 			}
 		}

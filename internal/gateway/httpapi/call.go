@@ -86,7 +86,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 	request.HistoryId, request.ElapsedMs = c.target.HistoryID, uint32(time.Since(c.receivedAt).Milliseconds())
 	request.Tenant = uint32(c.target.Tenant)
 	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) { responses <- response })
-	timeouts := time.NewTicker(service.RequestTimeout)
+	timeouts := time.NewTimer(time.Until(c.receivedAt.Add(service.RequestTimeout)))
 	defer timeouts.Stop()
 	for {
 		select {
@@ -98,6 +98,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 			if failure := checkStallDuration(c.config.Gate.GetStallDurationExcusedUpTo(maxExcusedStallAtTimeout)); failure != nil {
 				return nil, failure
 			}
+			timeouts.Reset(blockedLoopTimeout)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -88,10 +86,20 @@ func TestNewConnectionProceedsWithinTheTimeoutDuringAnExcusedStall(t *testing.T)
 		for delay := time.Duration(0); delay < 2*service.RequestTimeout; delay += 50 * time.Millisecond {
 			time.AfterFunc(delay, controller.ExcuseStall)
 		}
-		var symptom error
-		if arrival := capacity.NewGate(controller).AdmitHandshake(0); arrival.Wait > service.RequestTimeout {
-			symptom = fmt.Errorf("the connection has waited for %v", arrival.Wait)
+		require.Less(t, capacity.NewGate(controller).AdmitHandshake(0).Wait, service.RequestTimeout)
+	})
+}
+
+func TestWaitOfANewConnectionCountsTowardTheTimeoutDuringAnExcusedStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt, controller := time.Now(), newBlockedController()
+		for delay := time.Duration(0); delay < 2*service.RequestTimeout; delay += 50 * time.Millisecond {
+			time.AfterFunc(delay, controller.ExcuseStall)
 		}
-		knownbug.ExpectFailure(t, symptom)
+		handler := &Handler{config: Config{Service: blockedService{}, Gate: capacity.NewGate(controller)}}
+		handler.config.Gate.AdmitHandshake(0)
+		_, failure := (&call{Handler: handler, isAbandoned: func() bool { return false }, receivedAt: startedAt}).submitRequest(&wire.Request{})
+		require.Equal(t, protocol.CodeUnavailable, failure.Code)
+		require.Equal(t, service.RequestTimeout, time.Since(startedAt))
 	})
 }

@@ -22,9 +22,10 @@ type connection struct {
 	// message is the one that the reader is handling. As a local variable it would escape to the heap.
 	message protocol.ClientMessage
 	// upload is nil unless the reader's next message must be a Yjs update.
-	upload *announcedUpload
-	busy   busyState
-	spill  spillState
+	upload  *announcedUpload
+	busy    busyState
+	spill   spillState
+	credits requestCredits
 	// hasTenant is set by the first valid token. The reader owns it.
 	hasTenant bool
 	// primary is the node for which the connection is or was a standby, or nil. The reader owns it.
@@ -163,7 +164,7 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 		c.busy.editedAt = time.Now()
 		return c.handleAppend(message.Id, body.Append, size)
 	case *protocol.ClientMessage_Request:
-		return c.handleRequest(message.Id, body.Request)
+		c.handleRequest(message.Id, body.Request)
 	case *protocol.ClientMessage_Open:
 		c.handleOpen(message.Id, body.Open)
 	case *protocol.ClientMessage_SetPresence:

@@ -35,6 +35,7 @@ var limits = &protocol.Limits{
 	MaxMessageBytes:        protocol.MaxMessageBytes,
 	MaxPresenceBytes:       protocol.MaxPresenceBytes,
 	MaxSessions:            maxSessions,
+	MaxRequests:            maxRequests,
 	MaxUnacknowledgedEdits: protocol.MaxUnacknowledgedEdits,
 }
 

@@ -34,7 +34,7 @@ func convertVersions(response *wire.Response) *protocol.VersionPage {
 	return page
 }
 
-func (c *connection) handleCopy(id uint32, request *protocol.Request) error {
+func (c *connection) handleCopy(id uint32, request *protocol.Request) {
 	operation := request.GetCopy()
 	copied := copying.Request{SourceID: operation.SourceId, TargetID: request.DocumentId, AtSeq: operation.AtSeq}
 	grant, targetRefusal := c.config.Verifier.Authorize(request.Token, copied.TargetID, auth.Write)
@@ -45,9 +45,9 @@ func (c *connection) handleCopy(id uint32, request *protocol.Request) error {
 	}
 	if failure != nil {
 		c.sendResponse(id, &protocol.Response{Error: failure})
-		return nil
+		return
 	}
-	return c.startRequest(id, func(finish func()) {
+	c.startRequest(id, func(finish func()) {
 		go func() {
 			defer finish()
 			isNew, failure := copying.CopyDocument(service.TenantService{Service: c.config.Service, Tenant: grant.Tenant()}, c.config.Gate, copied)

@@ -12,19 +12,17 @@ import (
 	"github.com/bivane/fabric/internal/security/auth"
 )
 
-// requestBytes is what a Request counts toward back-pressure. It stands for the unknown size of the
-// answer, and allows about 500 requests in progress on a connection.
-const requestBytes = 64 << 10
-
 // requestMemoryBytes is the memory of a Request until it has its answer.
 const requestMemoryBytes = 2 << 10
 
-func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
+func (c *connection) handleRequest(id uint32, request *protocol.Request) {
 	if request.GetStoreYjsUpdate() != nil || request.GetCompactYjsDocument() != nil {
-		return c.handleYjsRequest(id, request)
+		c.handleYjsRequest(id, request)
+		return
 	}
 	if request.GetCopy() != nil {
-		return c.handleCopy(id, request)
+		c.handleCopy(id, request)
+		return
 	}
 	converted, permission, failure := convertRequest(request)
 	if failure == nil {
@@ -39,30 +37,30 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) error {
 	}
 	if failure != nil {
 		c.sendResponse(id, &protocol.Response{Error: failure})
-		return nil
+		return
 	}
-	return c.startRequest(id, func(finish func()) {
+	c.startRequest(id, func(finish func()) {
 		c.config.Service.Submit(request.DocumentId, converted, func(response *wire.Response) { c.answerRequest(id, response, finish) })
 	})
 }
 
 // startRequest refuses the Request with id, or calls start, which must call finish after it has answered.
-func (c *connection) startRequest(id uint32, start func(finish func())) error {
-	if err := c.socket.Acquire(requestBytes); err != nil {
-		return err
+func (c *connection) startRequest(id uint32, start func(finish func())) {
+	if refusal := c.credits.take(0); refusal != nil {
+		c.sendResponse(id, &protocol.Response{Error: refusal})
+		return
 	}
 	if refusal := c.config.Gate.AdmitRequest(admission.Read, requestMemoryBytes); refusal != nil {
-		c.socket.Release(requestBytes)
+		c.credits.release(0)
 		c.sendResponse(id, &protocol.Response{Error: refusal})
-		return nil
+		return
 	}
 	c.busy.awaitedCount.Add(1)
 	start(func() {
-		c.socket.Release(requestBytes)
+		c.credits.release(0)
 		c.config.Gate.Release(admission.Read, requestMemoryBytes)
 		c.busy.awaitedCount.Add(-1)
 	})
-	return nil
 }
 
 func (c *connection) answerRequest(id uint32, response *wire.Response, finish func()) {

@@ -28,7 +28,7 @@ type announcedUpload struct {
 	sessionClientID string
 }
 
-func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) error {
+func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) {
 	store := request.GetStoreYjsUpdate()
 	target := httpapi.Target{DocumentID: request.DocumentId, HistoryID: store.GetHistoryId(), KeepsDeleted: store.GetKeepDeleted()}
 	target.ComparesContent, target.IsDryRun = store.GetClientId() == "", store.GetIsDryRun()
@@ -43,7 +43,7 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) erro
 	case refusal != nil:
 		c.sendResponse(id, &protocol.Response{Error: refusal})
 	default:
-		return c.startRequest(id, func(finish func()) {
+		c.startRequest(id, func(finish func()) {
 			go func() {
 				defer finish()
 				result, failure := c.config.Yjs.CompactDocument(context.Background(), target)
@@ -51,7 +51,6 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) erro
 			}()
 		})
 	}
-	return nil
 }
 
 // readUpload reads the message of size bytes that c.upload has announced.
@@ -81,7 +80,8 @@ func (c *connection) readUpload(size int64) error {
 	}
 	announced.target.ClientID, announced.target.RequiresDependencies = service.MakeRequestClientID(rand.Text()), true
 	c.omitUploadEcho(announced)
-	return c.startUpdate(announced, message.GetYjsUpdate())
+	c.startUpdate(announced, message.GetYjsUpdate())
+	return nil
 }
 
 func (c *connection) omitUploadEcho(announced *announcedUpload) {
@@ -95,14 +95,15 @@ func (c *connection) omitUploadEcho(announced *announcedUpload) {
 }
 
 // startUpdate stores update from a goroutine. Like an append, it outlasts its connection.
-func (c *connection) startUpdate(announced *announcedUpload, update []byte) error {
-	if err := c.socket.Acquire(len(update)); err != nil {
-		return err
+func (c *connection) startUpdate(announced *announcedUpload, update []byte) {
+	if refusal := c.credits.take(len(update)); refusal != nil {
+		c.sendResponse(announced.id, &protocol.Response{Error: refusal})
+		return
 	}
 	c.busy.awaitedCount.Add(1)
 	failure := c.config.Gate.AdmitEdit(len(update))
 	go func() {
-		defer c.socket.Release(len(update))
+		defer c.credits.release(len(update))
 		defer c.busy.awaitedCount.Add(-1)
 		var seq uint64
 		if failure == nil {
@@ -111,5 +112,4 @@ func (c *connection) startUpdate(announced *announcedUpload, update []byte) erro
 		}
 		c.sendResponse(announced.id, &protocol.Response{Error: failure, Seq: &seq})
 	}()
-	return nil
 }

@@ -164,19 +164,37 @@ func TestStarvedNodeTellsItsSubscriber(t *testing.T) {
 	knownbug.ExpectFailure(t, symptom)
 }
 
-func TestLargeWriteIsAnsweredWithinTheRequestTimeout(t *testing.T) {
-	s := newScript(t)
-	s.injected.addActiveFault(pauseFault.inject(s.injected, s.getNodes("ABC")))
+// startLargeWrite returns the response to a snapshot of 8 MiB, which is nil until the answer.
+func (s *script) startLargeWrite(site string) (getResponse func() *wire.Response) {
 	var response *wire.Response
+	s.largeSnapshotSeqs = []uint64{1}
 	request := &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1, Data: make([]byte, 8<<20)}}}
-	testbed.ConnectTo(s.getNode("X")).Submit(s.id, request, func(answer *wire.Response) { response = answer })
-	hasAnswer := func() bool { return response != nil }
+	testbed.ConnectTo(s.getNode(site)).Submit(s.id, request, func(answer *wire.Response) { response = answer })
+	return func() *wire.Response { return response }
+}
+
+func TestLargeWriteIsAnsweredWithinTheRequestTimeout(t *testing.T) {
+	for _, test := range []struct{ pausedSites, entrySite string }{{"ABC", "X"}, {"AB", "X"}, {"BC", "X"}, {"BC", "A"}} {
+		t.Run(test.pausedSites+" from "+test.entrySite, func(t *testing.T) {
+			s := newScript(t)
+			s.injected.addActiveFault(pauseFault.inject(s.injected, s.getNodes(test.pausedSites)))
+			getResponse := s.startLargeWrite(test.entrySite)
+			require.True(t, s.RunUntil(service.RequestTimeout, func() bool { return getResponse() != nil }), "the snapshot has no answer")
+			require.True(t, getResponse().Error.IsRetryable())
+		})
+	}
+}
+
+func TestLargeWriteOnASlowLinkIsAnsweredWithinTheRequestTimeout(t *testing.T) {
+	s := newScript(t, func(config *clusterConfig) { config.world.BytesPerSecond = 5 << 19 })
+	getResponse := s.startLargeWrite("X")
+	hasAnswer := func() bool { return getResponse() != nil }
 	var symptom error
 	if !s.RunUntil(service.RequestTimeout, hasAnswer) {
 		symptom = fmt.Errorf("a snapshot of 8 MiB has no answer after %v", service.RequestTimeout)
 	}
 	require.True(t, s.RunUntil(service.RequestTimeout, hasAnswer))
-	require.True(t, response.Error.IsRetryable())
+	require.Nil(t, getResponse().Error, "the write must be able to finish")
 	knownbug.ExpectFailure(t, symptom)
 }
 

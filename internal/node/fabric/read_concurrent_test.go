@@ -1,7 +1,6 @@
 package fabric_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -270,12 +269,7 @@ func TestReadIsNotDelayedByAbandonedActiveTransfers(t *testing.T) {
 	reader.Do(func() {
 		retryRequest(reader, func(done func(*wire.Response)) { submitRead(reader, documentCount, done) }, func() { isFinished = true })
 	})
-	var symptom error
-	if !c.RunUntil(20*time.Second, func() bool { return isFinished }) {
-		symptom = errors.New("a read of 64 KiB has no page after 20 s, although no other read is waiting")
-	}
-	require.True(t, c.RunUntil(2*time.Minute, func() bool { return isFinished }))
-	knownbug.ExpectFailure(t, symptom)
+	require.True(t, c.RunUntil(20*time.Second, func() bool { return isFinished }), "a read of 64 KiB has no page, although no other read is waiting")
 }
 
 // countDistantBytes counts the document's messages from the first area to the second.

@@ -7,12 +7,9 @@ import (
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
-// A transfer from another node ends after one of these periods without demand, so that it does not delay
-// the transfers behind it. A retry within the period joins it. One that has had no chunk loses only its turn.
-const (
-	queuedIdleTimeout = timeouts.Request
-	activeIdleTimeout = lifetime
-)
+// idleTimeout is how long a transfer from another node continues without demand, so that a retry joins it. It then ends,
+// and no longer delays others. A later retry continues after the content that has arrived.
+const idleTimeout = timeouts.Request
 
 var errNoDemand = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document's transfer has ended, because it had no reader")
 
@@ -34,14 +31,11 @@ type waiter struct {
 
 // checkDemand returns errNoDemand once the transfer's idle timeout has ended.
 func (t *transfer) checkDemand() *wire.Error {
-	r, now, timeout := &t.receiver, t.document.cache.env.Clock.Now(), queuedIdleTimeout
+	r, now := &t.receiver, t.document.cache.env.Clock.Now()
 	if slices.ContainsFunc(t.waiters, func(w waiter) bool { return w.hasDemand() }) {
 		r.demandedAt = now
 	}
-	if r.hasContent {
-		timeout = activeIdleTimeout
-	}
-	if now-r.demandedAt >= timeout {
+	if now-r.demandedAt >= idleTimeout {
 		return errNoDemand
 	}
 	return nil

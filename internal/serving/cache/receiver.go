@@ -30,8 +30,6 @@ type receiver struct {
 	// keepalive is the last chunk, if that was empty. It is answered at the next chunk or at the end of the transfer,
 	// whose refusal thus reaches a sender that has nothing else in flight.
 	keepalive *arrivedChunk
-	// hasContent is set from the first chunk with content.
-	hasContent bool
 	// announcedAt is the time of the response or of the last keepalive.
 	announcedAt time.Duration
 	// demandedAt is when a waiter last had demand.
@@ -114,7 +112,6 @@ func (t *transfer) consumeChunk(chunk *wire.ContentChunk) error {
 	case chunk.Index == r.nextIndex:
 		r.answerKeepalive(nil)
 		r.nextIndex++
-		r.hasContent = true
 		if t.receiveContent(r.sender, chunk.Page, chunk.Fragment); chunk.IsLast {
 			t.finish(cmp.Or(chunk.Error, t.emptyResult))
 		}

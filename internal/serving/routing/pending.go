@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -103,7 +104,7 @@ func ResolveRetry(request *wire.Request, response *wire.Response) {
 
 func (t *route) addRequest(pending *pendingRequest) {
 	t.requests = append(t.requests, pending)
-	t.expiryTimer.RunWithin(pending.deadline - t.router.env.Clock.Now())
+	t.expiryTimer.RunWithin(pending.receivedAt + timeouts.RequestDeadline - t.router.env.Clock.Now())
 	if t.retryTimer.IsPending() {
 		// Earlier requests wait for the timer, and this one must not overtake them.
 		t.scheduleResend()
@@ -116,10 +117,14 @@ func (t *route) expireRequests() {
 	now := t.router.env.Clock.Now()
 	var expired []*pendingRequest
 	for _, pending := range t.requests {
-		if pending.deadline <= now {
+		// The time that a large request gets for its bytes is of no use without a quorum.
+		switch remaining := pending.receivedAt + timeouts.RequestDeadline - now; {
+		case remaining > 0:
+			t.expiryTimer.RunWithin(remaining)
+		case pending.deadline <= now || t.phase == routeBlocked:
 			expired = append(expired, pending)
-		} else {
-			t.expiryTimer.RunWithin(pending.deadline - now)
+		default:
+			t.expiryTimer.RunWithin(min(pending.deadline-now, maxRetryDelay))
 		}
 	}
 	failure := t.router.DescribeDelay(t.key)

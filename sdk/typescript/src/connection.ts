@@ -125,12 +125,14 @@ export class Connection {
     this.sendMessage({ id, ...command });
     this.handlers.set(id, handler);
     this.throttle.unansweredIds.add(id);
-    if (command.request) this.requestIds.add(id);
+    if (command.request) {
+      for (const ids of [this.requestIds, this.throttle.unansweredRequestIds]) ids.add(id);
+    }
     return {
       send: (nextCommand) => this.sendMessage({ id, ...nextCommand }),
       release: () => {
-        for (const ids of [this.handlers, this.requestIds, this.throttle.unansweredIds])
-          ids.delete(id);
+        for (const ids of [this.handlers, this.requestIds]) ids.delete(id);
+        this.throttle.recordAnswer(id);
       },
     };
   }
@@ -177,6 +179,7 @@ export class Connection {
     for (const pong of this.pongs.values()) pong.resolve();
     for (const handler of this.handlers.values()) handler.handleDisconnect(reason);
     this.handlers.clear();
+    this.throttle.requestCredits = 0; // Each held request then fails with the connection.
     this.throttle.endNotice();
   }
 
@@ -230,7 +233,7 @@ export class Connection {
       this.avoidSiteMs = message.avoidSiteMs;
       return this.avoided.resolve();
     }
-    if (message.opened ?? message.response) this.throttle.unansweredIds.delete(message.id);
+    if (message.opened ?? message.response) this.throttle.recordAnswer(message.id);
     if (message.appendResult) this.transfer.recordAppendResult();
     if (message.pong) return this.handlePong(message.pong);
     const error =
@@ -251,6 +254,7 @@ export class Connection {
     if (this.liveness || !hello.limits) throw new Error("Hello is repeated or has no limits");
     clearTimeout(this.handshakeTimer);
     this.hello = hello;
+    this.throttle.requestCredits = hello.limits.maxRequests;
     this.handshakeMs = performance.now() - this.createdAt;
     this.liveness = new LivenessMonitor(
       {

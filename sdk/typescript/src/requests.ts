@@ -104,7 +104,7 @@ export async function sendRequest(
     getExpectation: () => (request.read ? "download" : "answer"),
   };
   let stream: Stream | undefined;
-  connection.throttle.scheduleRequest(() => {
+  connection.throttle.scheduleCreditedRequest(() => {
     if (signal.aborted || connection.closeReason) return result.reject(connection.closeReason);
     stream = connection.openStream({ request }, handler);
     if (yjsUpdate) stream.send({ yjsUpdate });

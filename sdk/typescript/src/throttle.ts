@@ -18,6 +18,13 @@ export class RequestThrottle {
   private readonly heldForEdits = new Set<() => void>();
   private readonly heldOthers = new Set<() => void>();
 
+  /** Limits.maxRequests, or 0 without a limit. */
+  requestCredits = 0;
+  /** The streams of the Requests among unansweredIds. */
+  readonly unansweredRequestIds = new Set<number>();
+  /** Each function sends at most one Request. Opens pass them. */
+  private readonly heldForCredits = new Set<() => void>();
+
   /** The time until the last Busy notice expires, which is negative afterwards. */
   get remainingMs(): number {
     return this.busyUntil - performance.now();
@@ -59,14 +66,32 @@ export class RequestThrottle {
     this.sendHeldRequests();
   }
 
+  /** `scheduleRequest` for a Request, which also needs a credit. */
+  scheduleCreditedRequest(send: () => void, hasEdits: boolean): void {
+    this.scheduleRequest(() => {
+      if (this.hasCredit && this.heldForCredits.size === 0) send();
+      else this.heldForCredits.add(send);
+    }, hasEdits);
+  }
+
+  recordAnswer(id: number): void {
+    this.unansweredIds.delete(id);
+    this.unansweredRequestIds.delete(id);
+  }
+
+  private get hasCredit(): boolean {
+    return this.requestCredits === 0 || this.unansweredRequestIds.size < this.requestCredits;
+  }
+
   /** Gives `send`, if it is still held, the priority of a session with pending edits. */
   expediteRequest(send: () => void): void {
     if (this.heldOthers.delete(send)) this.heldForEdits.add(send);
   }
 
   sendHeldRequests(): void {
-    for (const queue of [this.heldForEdits, this.heldOthers]) {
+    for (const queue of [this.heldForEdits, this.heldForCredits, this.heldOthers]) {
       for (const send of queue) {
+        if (queue === this.heldForCredits && !this.hasCredit) break;
         if (this.isBusy && this.unansweredIds.size >= this.maxRequests) return;
         queue.delete(send);
         send();

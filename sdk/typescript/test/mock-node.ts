@@ -11,6 +11,7 @@ const LIMITS = {
   maxPresenceBytes: 0,
   maxSessions: 0,
   maxUnacknowledgedEdits: 256,
+  maxRequests: 0,
 };
 
 /** A scripted node, for distances and answers that a cluster on loopback does not produce. */

@@ -211,6 +211,8 @@ export interface Limits {
   maxSessions: number;
   /** Edits of one session from the first unacknowledged one to the last one sent. */
   maxUnacknowledgedEdits: number;
+  /** Unanswered Requests on one connection. One more gets "overloaded" at once. 0 means that the node stops reading instead. */
+  maxRequests: number;
 }
 
 /**
@@ -1709,7 +1711,14 @@ export const Coordinate: MessageFns<Coordinate> = {
 };
 
 function createBaseLimits(): Limits {
-  return { maxEditBytes: 0, maxMessageBytes: 0, maxPresenceBytes: 0, maxSessions: 0, maxUnacknowledgedEdits: 0 };
+  return {
+    maxEditBytes: 0,
+    maxMessageBytes: 0,
+    maxPresenceBytes: 0,
+    maxSessions: 0,
+    maxUnacknowledgedEdits: 0,
+    maxRequests: 0,
+  };
 }
 
 export const Limits: MessageFns<Limits> = {
@@ -1728,6 +1737,9 @@ export const Limits: MessageFns<Limits> = {
     }
     if (message.maxUnacknowledgedEdits !== 0) {
       writer.uint32(40).uint32(message.maxUnacknowledgedEdits);
+    }
+    if (message.maxRequests !== 0) {
+      writer.uint32(2240).uint32(message.maxRequests);
     }
     return writer;
   },
@@ -1783,6 +1795,14 @@ export const Limits: MessageFns<Limits> = {
             }
 
             message.maxUnacknowledgedEdits = reader.uint32();
+            continue;
+          }
+          case 280: {
+            if (tag !== 2240) {
+              break;
+            }
+
+            message.maxRequests = reader.uint32();
             continue;
           }
         }
