@@ -165,6 +165,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A node with a blocked event loop and contended CPUs answers after 10 s](bugs/blocked-loop-answers-late.md)
 - [A browser repeated a snapshot, and its first copy overwrote a later one](bugs/browser-repeats-snapshot.md)
 - [A busy page skipped its stored edits](bugs/busy-page-skips-stored-edits.md)
+- [A bypassed voter with the only complete log never campaigned](bugs/bypassed-voter-never-campaigns.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bugs/ca-file-variable.md)
 - [After a revival, a repeated deletion registered nothing](bugs/cached-deletion-not-registered.md)
 - [A change was lost if its own listener unloaded the subdocument](bugs/change-lost-at-destroy-in-listener.md)

@@ -117,14 +117,11 @@ func (e *election) continueAttempt() {
 	}
 }
 
-// shouldAvoidOwnership reports whether this node is stopping, has a stalled disk or is avoided, and the other
+// shouldAvoidOwnership reports whether this node is stopping or has a stalled disk, and the other
 // voters can commit without it.
 func (e *election) shouldAvoidOwnership() bool {
-	r, links := e.replica, e.replica.engine.links
-	if r.engine.isStopping || links.IsDiskStalled() {
-		return r.endpoints.hasQuorum((*endpoint).canTakeOwnership)
-	}
-	return links.Self().IsAvoided() && r.endpoints.hasQuorum((*endpoint).canKeepOwnership)
+	r := e.replica
+	return (r.engine.isStopping || r.engine.links.IsDiskStalled()) && r.endpoints.hasQuorum((*endpoint).canTakeOwnership)
 }
 
 // findExpectedOwner returns the other, healthy replica that should campaign first, or nil. A group has no

@@ -12,6 +12,8 @@ import (
 const (
 	// quorumGracePeriod keeps a brief false suspicion from costing an election for every owned group.
 	quorumGracePeriod = 400 * time.Millisecond
+	// handOverRetryDelay separates the checks of a successor that is catching up.
+	handOverRetryDelay = 500 * time.Millisecond
 	// busyGracePeriod applies instead while an entry waits for its commit.
 	busyGracePeriod = 100 * time.Millisecond
 )
@@ -26,17 +28,25 @@ func (r *Replica) HandOver(successorID uint64) {
 	r.sender.sendMessage(&raft.Message{Type: raftpb.MsgTimeoutNow, To: successorID, Term: r.Term()})
 }
 
-// shouldHandOver also holds for an avoided node that the quorum needs, if its successor is healthy and current. Such a
-// node still campaigns, because that successor may lack committed entries after a restart.
+// shouldHandOver also holds for an avoided node, once a healthy successor is current. Such a node still campaigns,
+// because it may have the only complete log.
 func (r *Replica) shouldHandOver() bool {
-	if r.election.shouldAvoidOwnership() {
-		return true
-	}
-	if !r.engine.links.Self().IsAvoided() {
-		return false
+	if shouldAvoid := r.election.shouldAvoidOwnership(); shouldAvoid || !r.engine.links.Self().IsAvoided() {
+		return shouldAvoid
 	}
 	successor := r.endpoints.findByID(r.chooseSuccessor())
-	return successor != nil && successor.canKeepOwnership() && !successor.peer.IsStopping() && r.MemberStatus(successor.replicaID).IsCurrent
+	if successor == nil || !successor.canKeepOwnership() || successor.peer.IsStopping() {
+		return false
+	}
+	isCurrent := r.MemberStatus(successor.replicaID).IsCurrent
+	if l := r.leadership; !isCurrent && !l.handOverTimer.IsPending() {
+		l.handOverTimer = r.engine.env.Clock.AfterFunc(handOverRetryDelay, func() {
+			if l.isCurrent() {
+				l.markChanged()
+			}
+		})
+	}
+	return isCurrent
 }
 
 // tryHandOver gives up the ownership, unless the only successor that would keep it is still catching up. A stopping node

@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 )
 
 // leadershipPhase is the progress of a leader toward the ownership.
@@ -36,6 +37,8 @@ type leadership struct {
 	releasedIndex uint64
 	// hasChanged is set from markChanged until the end of the turn.
 	hasChanged bool
+	// handOverTimer is pending while an avoided owner waits for its successor.
+	handOverTimer *host.Timer
 	// pressuredWriteAt is the time of a recent AdmitWrite, or 0 if there was none.
 	pressuredWriteAt time.Duration
 	startedAt        time.Duration

@@ -168,3 +168,22 @@ func TestSingleOutageLeavesNoImpairment(t *testing.T) {
 		}
 	}
 }
+
+func TestBypassedNodeIsElectedIfOnlyItCanBe(t *testing.T) {
+	c := startCluster(t)
+	owner := c.Nodes()[1]
+	followers := c.listFollowers(owner)
+	slow, lagging := followers[0], followers[1]
+	c.startFault(faults["disk slow by 60ms"], []*world.Node{slow}, 0)
+	require.True(t, c.RunUntil(reactionTime, func() bool { return getHealth(slow).IsBypassed }))
+	partition := c.Isolate(lagging)
+	c.RunFor(time.Second)
+	// The owner's node answers at once, but has no replicas any more.
+	owner.Disk.Wipe()
+	owner.Start()
+	lagging.Crash()
+	partition.Heal()
+	lagging.Start()
+	c.RunFor(10 * time.Second)
+	require.Less(t, c.measureLatency(time.Second), time.Second)
+}

@@ -90,7 +90,7 @@ func (a *arrival) mayForward(replica *replication.Replica, record *wire.Record) 
 	}
 	version, followed := location.VersionOf(record), a.getFollowedVersion()
 	if version == followed {
-		// An avoided owner does not reopen its group.
+		// An avoided owner would only hand a closed group over.
 		return replica != nil && !a.request.Relayed && (!owner.IsAvoided() || replica.HasLiveLeader())
 	}
 	return version.IsAfter(followed) && !a.cameThrough(location.Owner(record).Site)
