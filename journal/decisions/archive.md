@@ -1,0 +1,43 @@
+# The archive
+
+## Problem
+
+A snapshot erased the edits that it replaced, with their authors. A backup file of 20 million documents would take about 15 hours, and its restore 24, with no increment and no resumption.
+
+## Options
+
+| question | option | result |
+|---|---|---|
+| What is uploaded | Pages of edits | Cannot rebuild client windows, so a retry after a restore would be applied twice |
+| | Committed commands (chosen) | A restore applies them with the document's own state machine |
+| What a base has | The whole document | Repeats the snapshot and the edits that the segments have |
+| | The values beside the log, and the first index that they need (chosen) | The expiry keeps the segments from that index on |
+| When a base is written | At the close of a compacted document | Wrong: if the interval's upload came first, nothing was pending at the close, so no base was written and nothing ever expired |
+| | With the first upload after a snapshot, unless the document is busy (chosen) | A busy document waits until it has logged the size of its last base |
+| Versions that are not uploaded yet | Merge the log and the archive in the reader | Two sources for each page |
+| | Read the live log if it has the version, and otherwise upload first (chosen) | A page has one source |
+| A slowly growing document | Keep every segment | A year of five-minute segments is 100,000 objects for one read |
+| | Upload the log again after 256 segments (chosen) | A read needs few objects. The expiry removes the small ones |
+| Unarchived edits at a deletion | Keep the replicas until they are uploaded | Erasure would depend on the archive |
+| | One last upload, not awaited (chosen) | They are lost if the archive is down then |
+| The client of the store | The AWS SDK's S3 client with credentials from the environment (chosen) | No profiles or instance roles yet. The directory store is separate code behind the same interface |
+| Where a restore enters the cluster | One node | A node relays at most 1,000 documents a second |
+| | Every node whose admin port answers (chosen) | 718 a second with 4 nodes and 869 with 12, where four shared cores were the limit |
+
+## Failures
+
+- The first page of a version succeeded although a later page lay behind a gap. The reader now checks the whole run of segments first.
+- `Y.UndoManager` ignores a root type that has no class yet, so `restoreVersion` restored nothing in a document that had been read from bytes alone.
+- The audit first compared edit times with its own clock. That is wrong under its clock faults of an hour, so it checks only that times do not decrease and that a time selects the right version.
+- An archiver with a fast clock would have expired history early. It skips its sweep while its peers' clocks disagree with its own.
+
+## Limits that remain
+
+- Marks do not name the bucket, so an emptied or replaced bucket is not filled again.
+- An owner with a fast clock leaves its documents' times ahead until real time has caught up.
+- A low disk frees unarchived edits only at a document's next snapshot.
+
+## Tests
+
+Every third seed of the simulator has an archive that loses, repeats and delays uploads, and ends by comparing it with the acknowledged edits. It finds the planted bugs
+`snapshot-truncates-unarchived-edits` at seed 3 and `failed-upload-advances-the-mark` at seed 9.
