@@ -16,6 +16,8 @@ Five seeds failed at 6312968, three with late answers.
 |---|---|---|
 | Answers after 8.0 and 8.8 s in `storm` | A [deferred open restarted its deadline](restarted-deadline.md) | That fix gave 4.8 and 5.5 s |
 | Answers after 5.1 to 5.5 s | A request waited up to 0.7 s in its socket before its time started, and its timer was late | A busy node deducts its delay from the deadline. One `edits` seed lost 10% of its goodput, and the other gained 4% |
+| Answers after 5.0 and 5.1 s, in 2 of 16 seeds of `storm` and `edits` | The deduction is at most 1 s, and a request waited up to 4.4 s in its socket | The gateway measures that wait for each WebSocket, and it counts in full. The slowest answer of those seeds took 4.9 s, and their goodput changed by -8% to +7% |
+| 35% to 85% of the capacity in a `storm` whose users may not leave their site | Not established. The target accepts about six connections for each user | None |
 | False failovers and late answers in `downloads`, from a slowdown of 30 | The owner's event loop made no progress for over 700 ms, which its peers take for a hang | None. A longer wait would break the failover of a hung owner within 1 s |
 | 69% of the capacity in `creations`, at a slowdown of 40 | Not established | None. Neither change above affected it |
 | The latency is still high 5 s after a `storm` | Not established. The target is idle for 3 s, and then uses all its CPU again | None |

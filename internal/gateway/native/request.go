@@ -39,6 +39,7 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) {
 		c.sendResponse(id, &protocol.Response{Error: failure})
 		return
 	}
+	converted.SetElapsed(c.socket.GetInputWait())
 	c.startRequest(id, func(finish func()) {
 		c.config.Service.Submit(request.DocumentId, converted, func(response *wire.Response) { c.answerRequest(id, response, finish) })
 	})

@@ -80,7 +80,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	options := service.OpenOptions{
 		DocumentID: open.DocumentId, ClientID: open.ClientId, Editor: open.Editor, After: open.After, SkipHistory: open.SkipHistory,
 		Subject: s.subject, Tenant: s.tenant, HistoryID: open.HistoryId, KeepsDeleted: open.GetKeepDeleted(),
-		IsBot: s.grant.IsBot(), IsHidden: open.GetHidden(), IsProvisional: open.GetProvisional(),
+		IsBot: s.grant.IsBot(), IsHidden: open.GetHidden(), IsProvisional: open.GetProvisional(), Elapsed: c.socket.GetInputWait(),
 	}
 	// Both are hints, so unusable values are dropped.
 	if len(open.RouteToken) <= maxRouteTokenBytes {

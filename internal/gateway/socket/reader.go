@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
@@ -58,8 +59,13 @@ type readerState struct {
 	// heardAt is the Hub.getTime of the last input.
 	heardAt atomic.Int64
 
+	// scheduledAt is the Hub.getTime of the input that has ended isIdle. It is written before run is scheduled.
+	scheduledAt time.Duration
+
 	// The reader owns these fields. early has arrived with the handshake.
 	early []byte
+	// startedAt is the Hub.getTime at which run has last started.
+	startedAt time.Duration
 	// isBetweenFrames makes a read fail with errNoInput instead of waiting.
 	isBetweenFrames bool
 	// deadline, unless it is zero, replaces idleTimeout in the middle of a message.
@@ -69,23 +75,37 @@ type readerState struct {
 // Serve passes the connection's messages to receiver, and does not block.
 func (c *Conn) Serve(receiver Receiver) {
 	c.reader.receiver, c.reader.run = receiver, c.runReader
+	c.reader.scheduledAt = c.hub.getTime()
 	c.hub.gate.Tasks.Add(c.reader.run)
 }
 
 // handleInput runs when the socket has become readable, or has been closed.
 func (c *Conn) handleInput(mayHaveEnded bool) {
 	c.output.markReadable(mayHaveEnded)
-	c.reader.heardAt.Store(int64(c.hub.getTime()))
+	now := c.hub.getTime()
+	c.reader.heardAt.Store(int64(now))
 	c.reader.hasEvent.Store(true)
 	if c.reader.isIdle.CompareAndSwap(true, false) {
+		c.reader.scheduledAt = now
 		c.hub.gate.ScheduleRead(c.output.getClass(), c.reader.run)
 	} else if waiter := c.reader.waiter.Swap(nil); waiter != nil {
 		close(*waiter)
 	}
 }
 
+// GetInputWait returns how long the current message has waited in the socket, or 0 if that was brief. It counts toward
+// the deadline of a request. Only the Receiver calls it.
+func (c *Conn) GetInputWait() time.Duration {
+	// What a reader finds long after its start has arrived since then.
+	if wait := c.reader.startedAt - c.reader.scheduledAt; wait >= admission.BusyDelay && c.hub.getTime() < c.reader.startedAt+admission.BusyDelay {
+		return wait
+	}
+	return 0
+}
+
 func (c *Conn) runReader() {
 	r := &c.reader
+	r.startedAt = c.hub.getTime()
 	for c.receiveMessages() {
 		r.isIdle.Store(true)
 		if !r.hasEvent.Load() || !r.isIdle.CompareAndSwap(true, false) {

@@ -50,10 +50,10 @@ func (s *Service) Submit(documentID string, request *wire.Request, done func(*wi
 	})
 }
 
-// estimateElapsed returns how much of its time a request has used that has waited here for wait. On a busy node it
-// has also waited in its socket, and the timer of its deadline will be late.
+// estimateElapsed returns how much of its time a request has used that was received before wait. On a busy node
+// the timer of its deadline will be late, and so will the write of its answer.
 func (s *Service) estimateElapsed(wait time.Duration) time.Duration {
-	if delay := s.Admission.GetDelay(admission.Edit); delay >= admission.BusyDelay {
+	if delay := s.Admission.GetDelay(admission.Control); delay >= admission.BusyDelay {
 		return wait + min(delay, admission.MaxDelay)
 	}
 	return wait

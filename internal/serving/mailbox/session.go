@@ -59,14 +59,14 @@ type pendingAppend struct {
 
 // Open implements service.Service.
 func (s *Service) Open(options service.OpenOptions, listener service.Listener) service.Session {
-	opened := &session{service: s, tenant: options.Tenant, opening: &opening{options: options, listener: listener, receivedAt: s.Now()}}
+	opened := &session{service: s, tenant: options.Tenant, opening: &opening{options: options, listener: listener, receivedAt: s.Now() - options.Elapsed}}
 	opened.runEditEvent = func() { opened.runEvent(admission.Edit) }
 	opened.addCall(admission.Read, func(*calls) {})
 	return opened
 }
 
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
-	added := pendingAppend{pendingCall{s.service.Now(), done}, edits}
+	added := pendingAppend{pendingCall{s.service.Now() - time.Duration(edits.ElapsedMs)*time.Millisecond, done}, edits}
 	s.addCall(admission.Edit, func(c *calls) { c.appends, s.hasAppended = append(c.appends, added), true })
 }
 

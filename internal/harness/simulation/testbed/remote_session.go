@@ -28,7 +28,7 @@ func (s *socket) Open(options service.OpenOptions, listener service.Listener) se
 			e.sendAnswer(0, func() { listener.HandleError(refusal) })
 			return
 		}
-		r.opening = e
+		r.opening, options.Elapsed = e, e.inputWait
 		r.session = s.mailbox.Open(options, r)
 	})
 	return r
@@ -66,6 +66,7 @@ func (r *remoteSession) Append(edits *wire.Append, done func(*wire.Response)) {
 			e.sendAnswer(0, func() { done(&wire.Response{Error: refusal}) })
 			return
 		}
+		edits.ElapsedMs = uint32(e.inputWait.Milliseconds())
 		r.session.Append(edits, func(response *wire.Response) {
 			r.Node.ChargeCPU(world.MessageCost)
 			r.gate.ReleaseEdit(sizeBytes)

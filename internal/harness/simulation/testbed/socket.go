@@ -83,6 +83,8 @@ type exchange struct {
 	*socket
 	sentAt    time.Duration
 	hasOutput bool
+	// inputWait is socket.Conn.GetInputWait.
+	inputWait time.Duration
 }
 
 func (s *socket) sendRequest(sizeBytes int, handle func(*exchange)) {
@@ -90,6 +92,9 @@ func (s *socket) sendRequest(sizeBytes int, handle func(*exchange)) {
 	s.liveness.addAwaited(1)
 	s.sendToNode(sizeBytes, func() {
 		s.unansweredCount++
+		if wait := s.cluster.Now() - e.sentAt - s.rtt/2; wait >= admission.BusyDelay {
+			e.inputWait = wait
+		}
 		handle(e)
 	})
 }
@@ -119,6 +124,7 @@ func (s *socket) Submit(documentID string, request *wire.Request, done func(*wir
 			e.sendAnswer(0, func() { done(&wire.Response{Error: refusal}) })
 			return
 		}
+		request.SetElapsed(request.GetElapsed() + e.inputWait)
 		s.mailbox.Submit(documentID, request, func(response *wire.Response) {
 			s.Node.ChargeCPU(world.MessageCost)
 			s.releaseRequest()
