@@ -114,13 +114,19 @@ func (l *leadership) flushBatches() {
 	if !r.shouldHandOver() || !r.tryHandOver() {
 		r.engine.handler.HandleOwnerChange(r)
 	}
-	if l.isCurrent() && l.hasFinishedInBackground() && r.prepareClose() {
+	switch {
+	case !l.isCurrent() || !l.hasFinishedInBackground():
+	case !r.hasServed && r.prepareClose():
 		r.closeIdle()
+	default:
+		// The followers have yet to learn of the last commit.
+		r.isBackground = false
+		r.sender.broadcastHeartbeat()
 	}
 }
 
 // hasFinishedInBackground reports whether a move that no client has waited for is complete, published, and stored by every
-// member. Thousands of such groups would otherwise stay loaded for minimumIdleTimeout.
+// member. A group that has served no request closes then, or thousands would stay loaded for minimumIdleTimeout.
 func (l *leadership) hasFinishedInBackground() bool {
 	r := l.replica
 	return r.isBackground && l.configurationIndex != 0 && !r.isInUse() && !catalog.HasOwnerDuties(r.state) &&

@@ -115,9 +115,9 @@ func (r *Replica) Values() Values {
 // IsRecovering reports whether the replica must not vote, acknowledge or answer yet (I8).
 func (r *Replica) IsRecovering() bool { return r.engine.catalog.IsRecovering(r.state) }
 
-// EnterBackground makes IsBackground true, unless the group is open or is a home shard.
+// EnterBackground makes IsBackground true, until the next request, unless the replica is pinned or is that of a home shard.
 func (r *Replica) EnterBackground() {
-	r.isBackground = r.isBackground || !r.IsOpen() && !location.IsShardKey(r.key)
+	r.isBackground = r.isBackground || !r.IsPinned() && !location.IsShardKey(r.key)
 }
 
 // IsPublished reports whether the home shard has acknowledged the current owner and configuration.

@@ -19,6 +19,9 @@ type usage struct {
 // Pin keeps the replica loaded until Unpin. A pinned group counts as open.
 func (u *usage) Pin() { u.pinCount++ }
 
+// IsPinned reports whether a Pin has not been undone.
+func (u *usage) IsPinned() bool { return u.pinCount > 0 }
+
 // Unpin undoes one Pin.
 func (u *usage) Unpin() {
 	u.pinCount--

@@ -3,6 +3,7 @@ package repair
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -10,8 +11,10 @@ import (
 type jobKind int
 
 const (
-	// jobRepair replaces a member of a group that this node owns.
+	// jobRepair replaces a member of a home shard, or of a document with subscribers, that this node owns.
 	jobRepair jobKind = iota
+	// jobIdleRepair does so in the background for any other owned document.
+	jobIdleRepair
 	// jobRelocation moves this node's replica to another node of its site.
 	jobRelocation
 	jobKindCount
@@ -24,11 +27,14 @@ type jobLimits struct {
 	cost time.Duration
 	// batchSize jobs start in one turn, if they find that many of the slotCount slots free.
 	batchSize, slotCount int
+	// The jobs wait in bucketCount queues, which take turns. Each has those of one range of the ring.
+	bucketCount int
 }
 
 var limitsByKind = [jobKindCount]jobLimits{
-	jobRepair:     {admission.Repair, repairCost, startBatchSize, maxActiveCount},
-	jobRelocation: {admission.Background, departureCost, 1, maxRelocationCount},
+	jobRepair:     {admission.Repair, repairCost, startBatchSize, maxActiveCount, 1},
+	jobIdleRepair: {admission.Repair, closedRepairCost, startBatchSize, maxClosedMoveCount, location.ShardCount},
+	jobRelocation: {admission.Background, departureCost, 1, maxRelocationCount, 1},
 }
 
 // scheduler is the part of admission.Controller that a queue uses.
@@ -36,24 +42,44 @@ type scheduler interface {
 	Defer(class admission.Class, cost time.Duration, work func())
 }
 
-// queue starts the jobs of each kind in order, at the pace that the node's load allows.
+// queue starts the jobs of each kind at the pace that the node's load allows.
 type queue struct {
 	scheduler scheduler
-	kinds     [jobKindCount]struct {
-		waiting     []func()
-		activeCount int
-		// isStarting is set while the first of waiting waits for the scheduler.
-		isStarting bool
-	}
+	kinds     [jobKindCount]jobList
 }
 
-// pushJob queues start, which calls takeSlot unless it finds nothing left to do.
-func (q *queue) pushJob(kind jobKind, start func()) {
-	q.kinds[kind].waiting = append(q.kinds[kind].waiting, start)
+type jobList struct {
+	// buckets is nil until the first job. The next job is the oldest of the first bucket from cursor on that has one.
+	buckets                   [][]func()
+	cursor                    int
+	waitingCount, activeCount int
+	// isStarting is set while the next job waits for the scheduler.
+	isStarting bool
+}
+
+func (l *jobList) popJob() (start func()) {
+	for len(l.buckets[l.cursor]) == 0 {
+		l.buckets[l.cursor], l.cursor = nil, (l.cursor+1)%len(l.buckets)
+	}
+	bucket := l.buckets[l.cursor]
+	start, bucket[0], l.buckets[l.cursor] = bucket[0], nil, bucket[1:]
+	l.waitingCount--
+	return start
+}
+
+// pushJob queues start for the group of key. start calls takeSlot unless it finds nothing left to do.
+func (q *queue) pushJob(kind jobKind, key string, start func()) {
+	jobs := &q.kinds[kind]
+	if jobs.buckets == nil {
+		jobs.buckets = make([][]func(), limitsByKind[kind].bucketCount)
+	}
+	index := location.HomeShardIndex(key) * len(jobs.buckets) / location.ShardCount
+	jobs.buckets[index] = append(jobs.buckets[index], start)
+	jobs.waitingCount++
 	q.startBatch(kind)
 }
 
-func (q *queue) countWaiting(kind jobKind) int { return len(q.kinds[kind].waiting) }
+func (q *queue) countWaiting(kind jobKind) int { return q.kinds[kind].waitingCount }
 
 func (q *queue) countActive(kind jobKind) int { return q.kinds[kind].activeCount }
 
@@ -68,16 +94,14 @@ func (q *queue) takeSlot(kind jobKind) (release func()) {
 
 func (q *queue) startBatch(kind jobKind) {
 	jobs, limits := &q.kinds[kind], limitsByKind[kind]
-	count := min(len(jobs.waiting), limits.batchSize)
+	count := min(jobs.waitingCount, limits.batchSize)
 	if jobs.isStarting || count == 0 || jobs.activeCount+count > limits.slotCount {
 		return
 	}
 	jobs.isStarting = true
 	q.scheduler.Defer(limits.class, time.Duration(count)*limits.cost, func() {
 		for range count {
-			start := jobs.waiting[0]
-			jobs.waiting[0], jobs.waiting = nil, jobs.waiting[1:]
-			start()
+			jobs.popJob()()
 		}
 		jobs.isStarting = false
 		q.startBatch(kind)

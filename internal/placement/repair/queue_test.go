@@ -1,11 +1,14 @@
 package repair
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -26,13 +29,13 @@ func TestJobsStartInOrderAndWaitForAFreeSlotOfTheirKind(t *testing.T) {
 	q := queue{scheduler: scheduler}
 	var releases []func()
 	for index := range maxRelocationCount + 2 {
-		q.pushJob(jobRelocation, func() {
+		q.pushJob(jobRelocation, fmt.Sprint(index), func() {
 			require.Len(t, releases, index)
 			releases = append(releases, q.takeSlot(jobRelocation))
 		})
 	}
 	isRepairStarted := false
-	q.pushJob(jobRepair, func() { isRepairStarted = true })
+	q.pushJob(jobRepair, "key", func() { isRepairStarted = true })
 	scheduler.runAll()
 	require.True(t, isRepairStarted)
 	require.Equal(t, 2, q.countWaiting(jobRelocation))
@@ -42,4 +45,18 @@ func TestJobsStartInOrderAndWaitForAFreeSlotOfTheirKind(t *testing.T) {
 	scheduler.runAll()
 	require.Equal(t, 1, q.countWaiting(jobRelocation))
 	require.Equal(t, maxRelocationCount, q.countActive(jobRelocation))
+}
+
+func TestIdleRepairsStartInTheOrderOfTheirHomeShards(t *testing.T) {
+	const jobCount = 3000
+	scheduler := &manualScheduler{}
+	q := queue{scheduler: scheduler}
+	var shardIndexes []int
+	for index := range jobCount {
+		key := location.DocumentKey(fmt.Sprint(index))
+		q.pushJob(jobIdleRepair, key, func() { shardIndexes = append(shardIndexes, location.HomeShardIndex(key)) })
+	}
+	scheduler.runAll()
+	require.Len(t, shardIndexes, jobCount)
+	require.True(t, slices.IsSorted(shardIndexes))
 }

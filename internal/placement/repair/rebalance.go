@@ -87,7 +87,7 @@ func (b *rebalancer) VisitReplica(key string, state *wire.ReplicaState, done fun
 		return
 	}
 	request := &wire.Relocate{ReplicaId: state.ReplicaId, Destination: destination.Node()}
-	r.queue.pushJob(jobRelocation, func() { b.requestRelocation(key, request, done) })
+	r.queue.pushJob(jobRelocation, key, func() { b.requestRelocation(key, request, done) })
 }
 
 func (b *rebalancer) requestRelocation(key string, request *wire.Relocate, done func()) {

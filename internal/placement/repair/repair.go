@@ -188,14 +188,18 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 	case !r.Migrator.CanMove(replica) && !r.shouldPreemptMove(replica):
 		// A move that is refused or obsolete ends without a change of the group.
 		r.reviewTimer.RunWithin(reviewInterval)
-	case r.queue.countWaiting(jobRepair) >= maxQueuedCount && !replica.IsOpen():
+	case r.queue.countWaiting(jobIdleRepair) >= maxQueuedCount && !replica.IsOpen():
 		// A queued group stays in memory, and other nodes can wake closed ones faster than this one repairs them.
 		r.closed.sweep.RequestPass(sweepRetryDelay)
 	default:
+		kind := jobIdleRepair
+		if replica.IsPinned() {
+			kind = jobRepair
+		}
 		r.holdReplica(replica)
-		r.queue.pushJob(jobRepair, func() {
+		r.queue.pushJob(kind, replica.Key(), func() {
 			r.releaseReplica(replica)
-			r.startRepair(replica, r.queue.takeSlot(jobRepair))
+			r.startRepair(replica, r.queue.takeSlot(kind))
 		})
 	}
 }
@@ -267,5 +271,5 @@ func (r *Repairer) moveTo(replica *replication.Replica, plan migration.Plan, rel
 
 // hasWaitingRepairs reports whether moves that only tidy up should wait.
 func (r *Repairer) hasWaitingRepairs() bool {
-	return r.queue.countWaiting(jobRepair) > 0 || r.closed.mover.waitingCount > 0
+	return r.queue.countWaiting(jobRepair)+r.queue.countWaiting(jobIdleRepair)+r.closed.mover.waitingCount > 0
 }
