@@ -24,6 +24,9 @@ const (
 func (d *Directory) CreateDocument(creation routing.Creation, done func(*wire.Record, *wire.Error)) {
 	fail := func(cause any) {
 		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document could not be created: %v", cause)
+		if err, isError := cause.(error); isError {
+			failure.IsDiskFull = errors.Is(err, host.ErrNoDiskSpace)
+		}
 		if creation.IsSpeculative {
 			done(nil, failure)
 			return

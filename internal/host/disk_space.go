@@ -1,6 +1,12 @@
 package host
 
-import "math/bits"
+import (
+	"errors"
+	"math/bits"
+)
+
+// ErrNoDiskSpace is wrapped by the refusal of a new document for which too few nodes have the space.
+var ErrNoDiskSpace = errors.New("nodes are short of disk space")
 
 // DiskSpace is a measurement of a node's disk.
 type DiskSpace struct {

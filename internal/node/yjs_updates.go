@@ -67,6 +67,9 @@ func (s queueStore) Sync(ctx context.Context) error { return s.runOnLoop(ctx, s.
 func (s queueStore) CheckSpace(sizeBytes int) error { return s.store.CheckSpace(sizeBytes) }
 
 func (s queueStore) ReserveSpace(sizeBytes int) error {
+	if s.store.IsSpaceCritical() {
+		return storage.ErrDiskFull
+	}
 	if err := s.store.CheckSpace(sizeBytes); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
@@ -58,14 +59,19 @@ func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.N
 
 // CheckDomainCount returns an error if fewer than voterCount of the known failure domains take replicas.
 func (p *Placer) CheckDomainCount(voterCount int) error {
-	domains := map[string]bool{}
+	domains, hasLowDisk := map[string]bool{}, false
 	for _, site := range p.overlay.KnownSites() {
 		if site.CanHost(overlay.Constraints{}) {
 			domains[site.FailureDomain()] = true
+		} else if slices.ContainsFunc(site.Nodes(), func(node *overlay.Node) bool { return node.DiskSpace != overlay.SpaceAmple }) {
+			hasLowDisk = true
 		}
 		if len(domains) >= voterCount {
 			return nil
 		}
+	}
+	if hasLowDisk {
+		return fmt.Errorf("%w: %w", host.ErrNoDiskSpace, NewDomainShortage(len(domains), voterCount))
 	}
 	return NewDomainShortage(len(domains), voterCount)
 }

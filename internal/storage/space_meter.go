@@ -40,9 +40,9 @@ type spaceMeter struct {
 	onMeasured               func(host.DiskSpace)
 	// requests has a capacity of 1.
 	requests chan struct{}
-	// unflushedBytes is the size of all memtables. isLow is host.DiskSpace.IsLow of the last measurement.
-	unflushedBytes atomic.Int64
-	isLow          atomic.Bool
+	// unflushedBytes is the size of all memtables. The flags describe the last measurement.
+	unflushedBytes    atomic.Int64
+	isLow, isCritical atomic.Bool
 	// mutex keeps the calls of onMeasured in the order of their measurements.
 	mutex sync.Mutex
 }
@@ -110,6 +110,7 @@ func (m *spaceMeter) measureSpace() error {
 		MarginBytes: min(int64(usage.TotalBytes/marginDivisor), maxMarginBytes),
 	}
 	m.isLow.Store(space.IsLow())
+	m.isCritical.Store(space.GetPressure(host.PressureNone) == host.PressureCritical)
 	m.onMeasured(space)
 	m.reserve.resizeFiles(space.ReserveBytes)
 	return nil
@@ -126,6 +127,9 @@ func (m *spaceMeter) computeReserveBytes(metrics *pebble.Metrics) int64 {
 
 // RequestSpaceMeasurement makes the store notice soon what other processes have written or deleted. It is safe for concurrent use.
 func (s *Store) RequestSpaceMeasurement() { s.space.requestMeasurement() }
+
+// IsSpaceCritical reports whether the rest of the reserve is needed for deletions. It is safe for concurrent use.
+func (s *Store) IsSpaceCritical() bool { return s.space.isCritical.Load() }
 
 // CheckSpace returns an error that wraps ErrDiskFull unless the log and a flush can take sizeBytes more. They may use the
 // reserve, so the write must be one that cannot be refused. It is safe for concurrent use.

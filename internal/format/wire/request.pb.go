@@ -3913,7 +3913,7 @@ type Error struct {
 	FollowsEarlierAttempt bool `protobuf:"varint,18,opt,name=follows_earlier_attempt,json=followsEarlierAttempt,proto3" json:"follows_earlier_attempt,omitempty"`
 	// For CLIENT_SEQ_GAP, from release 0.3.0 only: the client must get CLIENT_ID_TAKEN instead.
 	MayBeForeignQueue bool `protobuf:"varint,19,opt,name=may_be_foreign_queue,json=mayBeForeignQueue,proto3" json:"may_be_foreign_queue,omitempty"`
-	// For OVERLOADED: the replicas lack the disk space for the write.
+	// For OVERLOADED: the replicas lack the disk space for the write. For UNAVAILABLE: no nodes have it for a new document.
 	IsDiskFull    bool `protobuf:"varint,300,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

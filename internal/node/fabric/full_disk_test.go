@@ -71,7 +71,7 @@ func TestFullClusterRefusesOnlyGrowth(t *testing.T) {
 		require.True(t, failure.IsRetryable())
 		require.Contains(t, failure.Message, c.listRankedReplicas()[0].Self.Name)
 	}
-	require.Contains(t, c.Submit(c.Nodes()[0], "new", newAppendRequest(newAppend(1, "x"))).Error.GetMessage(), "nor full")
+	require.True(t, c.Submit(c.Nodes()[0], "new", newAppendRequest(newAppend(1, "x"))).Error.GetIsDiskFull())
 	require.EqualValues(t, 5, c.appendEdits(0, 5, edits[4])[0].FirstSeq, "a retry gets its ack")
 	c.requireEdits(edits)
 	require.Nil(t, submitSnapshot(200<<10))
