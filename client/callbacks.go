@@ -2,6 +2,7 @@ package client
 
 import (
 	"sync"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 )
@@ -115,4 +116,13 @@ func (c *Client) runBatch(batch []func()) {
 		callback()
 	}
 	clear(batch)
+}
+
+// runAfter runs action with c.mutex held, after delay.
+func (c *Client) runAfter(delay time.Duration, action func()) {
+	time.AfterFunc(delay, func() {
+		c.mutex.Lock()
+		defer c.unlockAndDispatch()
+		action()
+	})
 }

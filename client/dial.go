@@ -43,6 +43,8 @@ func (c *Client) dialNode(ctx context.Context, baseURL, query string) (*connecti
 	target = target.JoinPath("v1", "ws")
 	target.Scheme = strings.Replace(target.Scheme, "http", "ws", 1)
 	target.RawQuery = query
+	processDialCount.Add(1)
+	defer processDialCount.Add(-1)
 	startedAt := readClock()
 	dialer := ws.Dialer{Protocols: []string{protocol.Subprotocol}, NetDial: c.config.Dial, TLSConfig: c.config.TLSConfig}
 	var overload error

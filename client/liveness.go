@@ -50,6 +50,8 @@ type liveness struct {
 	pingNonce, sampledNonce uint32
 	pingedAt                time.Duration
 	isPingRepeated          bool
+	// isPingAwaited is set if the last ping stands for data that another socket has sent to the node.
+	isPingAwaited bool
 	// silent is set while the Client looks for a replacement.
 	silent bool
 	// nodeKeepaliveInterval is that of the last answer to a ping.
@@ -144,6 +146,7 @@ func (c *connection) checkLiveness() {
 	case pinged && !c.isPingRepeated:
 		c.isPingRepeated = true
 		c.writePing()
+		c.client.reportToStandby(now - c.getWaitStart(silentSince))
 		// If this timer was late, the client's own process is slow, and may not have read the answer yet.
 		c.queueingDelay, c.queueingAt = max(c.getQueueingDelay(now), min(4*(now-deadline), pingDelay)), now
 		c.timer.Reset(pingRepeatDelay)
@@ -156,6 +159,14 @@ func (c *connection) checkLiveness() {
 		c.sendPing()
 		c.timer.Reset(c.rtt + pingRepeatDelay)
 	}
+}
+
+// getWaitStart returns since when a node that has an unanswered ping has owed an answer.
+func (c *connection) getWaitStart(silentSince time.Duration) time.Duration {
+	if c.awaitedCount == 0 {
+		return c.pingedAt + c.rtt
+	}
+	return max(silentSince, min(c.awaitedSince, c.pingedAt)+c.rtt)
 }
 
 func (c *connection) getKeepaliveInterval() time.Duration {
@@ -179,7 +190,7 @@ func (c *connection) getPongTimeout() time.Duration {
 	if c.isTransferring() {
 		return stallTimeout
 	}
-	if c.awaitedCount == 0 {
+	if c.awaitedCount == 0 && !c.isPingAwaited {
 		return idlePongTimeout
 	}
 	return pongTimeout
@@ -187,7 +198,7 @@ func (c *connection) getPongTimeout() time.Duration {
 
 func (c *connection) sendPing() {
 	c.pingNonce, c.pingedAt = max((c.pingNonce+1)&^timedNonceBit, 1), readClock()
-	c.isPingRepeated = false
+	c.isPingRepeated, c.isPingAwaited = false, false
 	c.writePing()
 }
 

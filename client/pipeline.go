@@ -164,7 +164,7 @@ func (s *Session) handleAppendFailure() {
 	case failure.Retryable:
 		s.reportRetry(failure)
 		s.connection.forgetProgress()
-		s.runAfter(getRetryDelay(failure, 0), func() {
+		s.client.runAfter(getRetryDelay(failure, 0), func() {
 			if s.failure == failure {
 				s.restartPipeline()
 			}

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -16,13 +19,19 @@ const (
 	dialTimeout    = 5 * time.Second
 	maxDialTimeout = 20 * time.Second
 	probeTimeout   = 1500 * time.Millisecond
-	// maxDialingCount bounds a race's concurrent attempts. When thousands of Clients reconnect together, dials are
-	// slow because of the other dials, and unlimited hedges would keep the nodes overloaded.
-	maxDialingCount = 6
+	// ownDialCount concurrent attempts are a Client's own budget, while the process has fewer than maxUncrowdedDialCount.
+	ownDialCount, maxUncrowdedDialCount = 3, 256
 
 	minBackoff = 100 * time.Millisecond
 	maxBackoff = 3 * time.Second
 )
+
+// hedgeBudget bounds, for the whole process, the attempts beyond each Client's own budget. When thousands of Clients
+// connect together, dials are slow because of the other dials, and more hedges would make them all time out.
+var hedgeBudget = semaphore.NewWeighted(16)
+
+// processDialCount counts the handshakes that the process has in progress.
+var processDialCount atomic.Int32
 
 // candidate is a set of equivalent nodes. Attempts go through urls in rotation, from nextIndex.
 type candidate struct {
@@ -193,7 +202,8 @@ func (c *Client) startAttempt(ctx context.Context, r *race, next *candidate) boo
 	if next.dialing || len(next.urls) == 0 || readClock() < next.retryAt {
 		return true
 	}
-	if r.dialingCount == maxDialingCount || r.dialingCount > 0 && r.probeInterval > 0 {
+	usesSharedBudget := r.dialingCount >= max(ownDialCount, r.firstCount) || r.dialingCount > 0 && processDialCount.Load() >= maxUncrowdedDialCount
+	if r.dialingCount > 0 && r.probeInterval > 0 || usesSharedBudget && !hedgeBudget.TryAcquire(1) {
 		return false
 	}
 	baseURL, timeout := next.takeURL(), r.timeout
@@ -204,6 +214,9 @@ func (c *Client) startAttempt(ctx context.Context, r *race, next *candidate) boo
 	r.dialingCount++
 	go func() {
 		conn, err := c.dialForRace(ctx, r, baseURL, timeout)
+		if usesSharedBudget {
+			hedgeBudget.Release(1)
+		}
 		if err == nil {
 			c.waitForPreferredSite(ctx, r, conn)
 		}

@@ -198,7 +198,7 @@ func (s *Session) delayPresence(delay time.Duration) {
 		return
 	}
 	s.isPresenceDelayed = true
-	s.runAfter(delay, func() {
+	s.client.runAfter(delay, func() {
 		if s.isPresenceDelayed = false; s.connection != nil {
 			s.sendPresence()
 		}
@@ -299,13 +299,4 @@ func (s *Session) reportRetry(cause error) {
 	if s.options.OnRetry != nil {
 		s.client.queueCallback(func() { s.options.OnRetry(cause) })
 	}
-}
-
-// runAfter runs action with Client.mutex held, after delay.
-func (s *Session) runAfter(delay time.Duration, action func()) {
-	time.AfterFunc(delay, func() {
-		s.client.mutex.Lock()
-		defer s.client.unlockAndDispatch()
-		action()
-	})
 }

@@ -15,6 +15,10 @@ const (
 	standbyDelay, failoverStandbyDelay = 2 * time.Second, 10 * time.Second
 	// Each failed attempt multiplies the delay by standbyBackoffFactor, because a full node pays a handshake for it.
 	standbyBackoffFactor, maxStandbyDelay = 4, 5 * time.Minute
+	// A standby waits while the process has maxDialCountForStandby handshakes in progress, which others need sooner.
+	maxDialCountForStandby = 32
+	// An isolated node still answers pings when its neighbour calls it failed, and answers "site_isolated" a little later.
+	isolationCheckCount, isolationCheckInterval = 2, 80 * time.Millisecond
 	// standbyKeepaliveInterval is within the timeouts of nodes, proxies and NATs.
 	standbyKeepaliveInterval = 25 * time.Second
 )
@@ -69,6 +73,9 @@ func (c *Client) stopStandby() {
 // keepStandby runs without c.mutex until stopStandby.
 func (c *Client) keepStandby(ctx context.Context, k *standbyKeeper, delay time.Duration) {
 	for failureCount := 0; waitFor(ctx, addJitter(delay), nil); failureCount++ {
+		for processDialCount.Load() >= maxDialCountForStandby && waitFor(ctx, addJitter(standbyDelay), nil) {
+			continue
+		}
 		delay = min(standbyBackoffFactor*delay, maxStandbyDelay)
 		spare, err := c.dialStandby(ctx, k, failureCount)
 		if err != nil {
@@ -123,8 +130,13 @@ func (c *Client) chooseStandbyNode(k *standbyKeeper, failureCount int) (baseURL,
 	if index < 0 {
 		return "", ""
 	}
-	nodes := c.newCandidate(c.sites[index])
-	return nodes.takeURL(), c.buildQuery(false)
+	// The clients of one node choose alike, so that few nodes have to watch it.
+	site := c.sites[index]
+	nodeIndex := c.findDocumentNode(site)
+	if nodeIndex < 0 {
+		nodeIndex = protocol.SelectNodeIndex(k.primary.hello.Node, len(site.URLs))
+	}
+	return site.URLs[nodeIndex], c.buildQuery(false)
 }
 
 // confirmStandbyNeed stops k if the Client no longer needs it, and reports whether it still runs.
@@ -154,6 +166,13 @@ func (c *connection) sendStandby(body *protocol.Standby) {
 	c.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_Standby{Standby: body}})
 }
 
+// reportToStandby has the fabric check the node while the Client still waits for it.
+func (c *Client) reportToStandby(silence time.Duration) {
+	if k := c.standby; k != nil && k.spare != nil && k.spare.ctx.Err() == nil && !c.isTransferring() {
+		k.spare.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_PrimarySilenceMs{PrimarySilenceMs: uint32(max(1, silence.Milliseconds()))}})
+	}
+}
+
 // handleStandbyMessage takes the messages of the spare connection. Any other than these says that its node is
 // busy or is closing the connection.
 func (c *Client) handleStandbyMessage(k *standbyKeeper, message *protocol.ServerMessage) {
@@ -162,15 +181,23 @@ func (c *Client) handleStandbyMessage(k *standbyKeeper, message *protocol.Server
 	case *protocol.ServerMessage_StandbyWarning:
 		if body.StandbyWarning == protocol.StandbyWarning_STANDBY_WARNING_FAILED {
 			k.failedUntil = readClock() + suspicionLifetime
+			for count := range isolationCheckCount {
+				c.runAfter(time.Duration(count+1)*isolationCheckInterval, func() { c.checkPrimary(k) })
+			}
 		}
-		if conn := k.primary; c.connection == conn && describePrimary(conn) == standby.Answering {
-			conn.sendPing()
-			conn.timer.Reset(conn.rtt + pingRepeatDelay)
-		}
-		c.reviewStandby(k)
+		c.checkPrimary(k)
 	default:
 		k.spare.close(errProbeEnded)
 	}
+}
+
+// checkPrimary follows a warning.
+func (c *Client) checkPrimary(k *standbyKeeper) {
+	if conn := k.primary; c.connection == conn && describePrimary(conn) == standby.Answering {
+		conn.sendPing()
+		conn.timer.Reset(conn.rtt + pingRepeatDelay)
+	}
+	c.reviewStandby(k)
 }
 
 func describePrimary(conn *connection) standby.Primary {
@@ -202,11 +229,7 @@ func (c *Client) reviewStandby(k *standbyKeeper) (isAdopted bool) {
 		return false
 	}
 	if delayMs > 0 {
-		time.AfterFunc(convertMilliseconds(delayMs), func() {
-			c.mutex.Lock()
-			defer c.unlockAndDispatch()
-			c.reviewStandby(k)
-		})
+		c.runAfter(convertMilliseconds(delayMs), func() { c.reviewStandby(k) })
 		return false
 	}
 	c.suspectSite(conn)

@@ -19,16 +19,22 @@ type standbyFixture struct {
 	connects <-chan string
 	// watches receives whether London watches Paris.
 	watches chan bool
+	// reports receives the nodes that the client calls silent.
+	reports chan string
 }
+
+func (f *standbyFixture) SetWatched(_, node string, isWatched bool) {
+	if node == "paris-1" {
+		f.watches <- isWatched
+	}
+}
+
+func (f *standbyFixture) HandleClientReport(_, node string, _ time.Duration) { f.reports <- node }
 
 func startStandby(t *testing.T) *standbyFixture {
 	t.Parallel()
-	f := &standbyFixture{watches: make(chan bool, 10)}
-	f.testCluster = startCluster(t, gateway.Config{SetNodeWatched: func(_, node string, isWatched bool) {
-		if node == "paris-1" {
-			f.watches <- isWatched
-		}
-	}}, "paris", "london")
+	f := &standbyFixture{watches: make(chan bool, 10), reports: make(chan string, 100)}
+	f.testCluster = startCluster(t, gateway.Config{Watcher: f}, "paris", "london")
 	f.client, f.connects = f.newClient(client.Config{KeepaliveInterval: time.Hour})
 	waitForSite(t, f.connects, "paris")
 	f.session = openSession(t, f.client, "notes", client.SessionOptions{})
@@ -73,6 +79,16 @@ func TestFalseWarningLeavesTheClientAtItsNode(t *testing.T) {
 	f.nodes["london"].WarnStandbys("paris", "paris-1", true)
 	time.Sleep(500 * time.Millisecond)
 	require.Equal(t, "paris", appendEdit(t, f.session, "x").EntrySite)
+}
+
+func TestUnansweredPingIsReportedToTheStandby(t *testing.T) {
+	f := startStandby(t)
+	f.nodes["paris"].pauseOutput(t)
+	require.Eventually(t, func() bool {
+		f.client.CheckNode()
+		return len(f.reports) > 0
+	}, testTimeout, 10*time.Millisecond)
+	require.Equal(t, "paris-1", <-f.reports)
 }
 
 func TestStandbyEndsWithItsClient(t *testing.T) {

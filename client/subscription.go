@@ -122,7 +122,7 @@ func (s *Session) handleClosed(failure *Error) {
 	switch {
 	case failure.Retryable:
 		s.reportRetry(failure)
-		s.runAfter(getRetryDelay(failure, s.refusalCount), s.sendOpen)
+		s.client.runAfter(getRetryDelay(failure, s.refusalCount), s.sendOpen)
 	case !s.tokenRefusals.handleRefusal(conn, s.token, failure):
 		s.endWithUnansweredEdits(failure, refusedSendCount)
 	case s.refusalCount == 1:
@@ -130,7 +130,7 @@ func (s *Session) handleClosed(failure *Error) {
 		s.sendOpen()
 	default:
 		s.token = ""
-		s.runAfter(getBackoff(s.refusalCount), s.sendOpen)
+		s.client.runAfter(getBackoff(s.refusalCount), s.sendOpen)
 	}
 }
 

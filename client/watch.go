@@ -1,6 +1,27 @@
 package client
 
-import "context"
+import (
+	"context"
+	"time"
+
+	"github.com/bivane/fabric/client/internal/standby"
+)
+
+// minCheckInterval lets a typist cause one ping for every other keystroke at most.
+const minCheckInterval = 200 * time.Millisecond
+
+// CheckNode pings the node, unless it has just answered. Call it after sending to the URL of WatchNode
+// something that has no answer, so that the Client notices a failure as soon as it does for its own edits.
+func (c *Client) CheckNode() {
+	c.mutex.Lock()
+	defer c.unlock()
+	conn := c.connection
+	if conn != nil && describePrimary(conn) == standby.Answering && !conn.delaysPings() && readClock()-conn.pingedAt >= minCheckInterval {
+		conn.sendPing()
+		conn.isPingAwaited = true
+		conn.timer.Reset(conn.rtt + pingRepeatDelay)
+	}
+}
 
 // WatchNode returns the client URL of the node that the Client uses, and a context that ends when the Client
 // leaves that node or ctx ends. A y-websocket or HTTP client that then connects again shares the Client's choice of

@@ -176,7 +176,7 @@ func (x *ServerFrame) GetMessages() []*ServerMessage {
 type ClientMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The session or request. Each Open and Request takes an ID above every earlier one on the
-	// connection, starting at 1. Messages for a session that has ended are ignored. 0 for Ping and Standby.
+	// connection, starting at 1. Messages for a session that has ended are ignored. 0 for a message about the whole connection.
 	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -190,6 +190,7 @@ type ClientMessage struct {
 	//	*ClientMessage_YjsUpdate
 	//	*ClientMessage_SetHidden
 	//	*ClientMessage_Standby
+	//	*ClientMessage_PrimarySilenceMs
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -329,6 +330,15 @@ func (x *ClientMessage) GetStandby() *Standby {
 	return nil
 }
 
+func (x *ClientMessage) GetPrimarySilenceMs() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_PrimarySilenceMs); ok {
+			return x.PrimarySilenceMs
+		}
+	}
+	return 0
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -375,6 +385,11 @@ type ClientMessage_Standby struct {
 	Standby *Standby `protobuf:"bytes,320,opt,name=standby,proto3,oneof"`
 }
 
+type ClientMessage_PrimarySilenceMs struct {
+	// The node of the Standby has not answered for this long, so this node should check it now.
+	PrimarySilenceMs uint32 `protobuf:"varint,321,opt,name=primary_silence_ms,json=primarySilenceMs,proto3,oneof"`
+}
+
 func (*ClientMessage_Open) isClientMessage_Body() {}
 
 func (*ClientMessage_Append) isClientMessage_Body() {}
@@ -394,6 +409,8 @@ func (*ClientMessage_YjsUpdate) isClientMessage_Body() {}
 func (*ClientMessage_SetHidden) isClientMessage_Body() {}
 
 func (*ClientMessage_Standby) isClientMessage_Body() {}
+
+func (*ClientMessage_PrimarySilenceMs) isClientMessage_Body() {}
 
 // ServerMessage is one event.
 type ServerMessage struct {
@@ -4197,7 +4214,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\vClientFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ClientMessageR\bmessages\"J\n" +
 	"\vServerFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ServerMessageR\bmessages\"\xa4\x04\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ServerMessageR\bmessages\"\xd5\x04\n" +
 	"\rClientMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x04open\x18\x02 \x01(\v2\x16.bivane.client.v1.OpenH\x00R\x04open\x122\n" +
@@ -4211,7 +4228,8 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"yjs_update\x18\t \x01(\fH\x00R\tyjsUpdate\x12\x1f\n" +
 	"\n" +
 	"set_hidden\x18\x0f \x01(\bH\x00R\tsetHidden\x126\n" +
-	"\astandby\x18\xc0\x02 \x01(\v2\x19.bivane.client.v1.StandbyH\x00R\astandbyB\x06\n" +
+	"\astandby\x18\xc0\x02 \x01(\v2\x19.bivane.client.v1.StandbyH\x00R\astandby\x12/\n" +
+	"\x12primary_silence_ms\x18\xc1\x02 \x01(\rH\x00R\x10primarySilenceMsB\x06\n" +
 	"\x04body\"\x9b\a\n" +
 	"\rServerMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12/\n" +
@@ -4682,6 +4700,7 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ClientMessage_YjsUpdate)(nil),
 		(*ClientMessage_SetHidden)(nil),
 		(*ClientMessage_Standby)(nil),
+		(*ClientMessage_PrimarySilenceMs)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Hello)(nil),

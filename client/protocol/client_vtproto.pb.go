@@ -181,6 +181,15 @@ func (m *ClientMessage_Standby) CloneVT() isClientMessage_Body {
 	return r
 }
 
+func (m *ClientMessage_PrimarySilenceMs) CloneVT() isClientMessage_Body {
+	if m == nil {
+		return (*ClientMessage_PrimarySilenceMs)(nil)
+	}
+	r := new(ClientMessage_PrimarySilenceMs)
+	r.PrimarySilenceMs = m.PrimarySilenceMs
+	return r
+}
+
 func (m *ServerMessage) CloneVT() *ServerMessage {
 	if m == nil {
 		return (*ServerMessage)(nil)
@@ -1892,6 +1901,20 @@ func (m *ClientMessage_Standby) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i--
 		dAtA[i] = 0x82
 	}
+	return len(dAtA) - i, nil
+}
+func (m *ClientMessage_PrimarySilenceMs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ClientMessage_PrimarySilenceMs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrimarySilenceMs))
+	i--
+	dAtA[i] = 0x14
+	i--
+	dAtA[i] = 0x88
 	return len(dAtA) - i, nil
 }
 func (m *ServerMessage) MarshalVT() (dAtA []byte, err error) {
@@ -5456,6 +5479,15 @@ func (m *ClientMessage_Standby) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ClientMessage_PrimarySilenceMs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.PrimarySilenceMs))
+	return n
+}
 func (m *ServerMessage) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7481,6 +7513,26 @@ func (m *ClientMessage) UnmarshalVT(dAtA []byte) error {
 				m.Body = &ClientMessage_Standby{Standby: v}
 			}
 			iNdEx = postIndex
+		case 321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimarySilenceMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &ClientMessage_PrimarySilenceMs{PrimarySilenceMs: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

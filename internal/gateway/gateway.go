@@ -59,9 +59,8 @@ type Config struct {
 	HealthChanges <-chan struct{}
 	// IsSpilled reports whether the client that has drawn the random ticket should use another site.
 	IsSpilled func(ticket uint64) bool
-	// SetNodeWatched starts or ends the checks of another node, whose results go to WarnStandbys. It does not
-	// block. If it is nil, the gateway accepts no standby connection.
-	SetNodeWatched func(site, node string, isWatched bool)
+	// Watcher passes its findings to WarnStandbys. If it is nil, the gateway accepts no standby connection.
+	Watcher native.Watcher
 	// Turn tracks the event loop on which Service runs its callbacks.
 	Turn *socket.Turn
 	// Verifier is nil on a node that requires no tokens.
@@ -123,7 +122,7 @@ func New(config Config) (*Gateway, error) {
 		Service: g.compaction.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
 		Gate: config.Gate, Sites: config.Sites, CheckHealth: g.checkHealth, CountError: countError,
 		Yjs: g.compaction, YjsMerger: g.compaction, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled, IsSlow: config.IsSlowerThanSite,
-		SetNodeWatched: config.SetNodeWatched,
+		Watcher:        config.Watcher,
 		ClusterVersion: config.ClusterVersion,
 	})
 	registerStandbyMetric(config.Registerer, g.native.CountStandbys)

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,9 +13,15 @@ import (
 
 const standbyForParis = `standby {site: "paris" node: "paris-1"}`
 
+type idleWatcher struct{}
+
+func (idleWatcher) SetWatched(string, string, bool) {}
+
+func (idleWatcher) HandleClientReport(string, string, time.Duration) {}
+
 func startStandbyGateway(t *testing.T) *fixture {
 	t.Parallel()
-	return startGateway(t, gateway.Config{SetNodeWatched: func(string, string, bool) {}, Limits: socket.Limits{MaxConnections: 8}})
+	return startGateway(t, gateway.Config{Watcher: idleWatcher{}, Limits: socket.Limits{MaxConnections: 8}})
 }
 
 func (f *fixture) dialStandby() *testSocket {

@@ -274,9 +274,7 @@ func (n *node) startGateway(context.Context) error {
 		Site: n.self.Site, Node: n.self.Name, Sites: &n.state.sites, Turn: &n.turn, Gate: n.gate,
 		IsSpilled:   n.fabric.Offload().IsSpilled,
 		CheckAccess: n.access.clientRefusal.Load, CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
-		SetNodeWatched: func(site, node string, isWatched bool) {
-			n.loop.Post(func() { n.fabric.Standbys().SetWatched(site, node, isWatched) })
-		},
+		Watcher:          standbyWatcher{n},
 		IsSlowerThanSite: n.state.isSlowerThanSite.Load,
 		Verifier:         n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},

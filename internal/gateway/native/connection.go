@@ -155,7 +155,7 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 		c.lastID = message.Id
 		c.countRequest(admission.Read)
 		c.socket.WaitForDrain() // Their answers are large.
-	} else if message.GetPing() == nil && message.GetStandby() == nil && (message.Id == 0 || message.Id > c.lastID) {
+	} else if !isAboutConnection(message) && (message.Id == 0 || message.Id > c.lastID) {
 		return newViolation("no Open has had the ID %d", message.Id)
 	}
 	switch body := message.Body.(type) {
@@ -179,6 +179,8 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 		c.handlePing(body.Ping.Nonce)
 	case *protocol.ClientMessage_Standby:
 		return c.handleStandby(body.Standby)
+	case *protocol.ClientMessage_PrimarySilenceMs:
+		c.handleSilenceReport(body.PrimarySilenceMs)
 	default:
 		return newViolation("the message with ID %d has no known body", message.Id)
 	}
@@ -200,6 +202,15 @@ func (c *connection) checkTenant(tenant admission.Tenant, class admission.Class)
 		c.socket.RecordClass(admission.Read) // Other tenants' edits are read first.
 	}
 	return refusal
+}
+
+func isAboutConnection(message *protocol.ClientMessage) bool {
+	switch message.Body.(type) {
+	case *protocol.ClientMessage_Ping, *protocol.ClientMessage_Standby, *protocol.ClientMessage_PrimarySilenceMs:
+		return true
+	default:
+		return false
+	}
 }
 
 func (c *connection) countRequest(class admission.Class) {

@@ -55,8 +55,8 @@ type Config struct {
 	CheckHealth func() *protocol.Error
 	// IsSpilled, unless it is nil, reports whether the client that has drawn ticket should use another site.
 	IsSpilled func(ticket uint64) bool
-	// SetNodeWatched is that of gateway.Config.
-	SetNodeWatched func(site, node string, isWatched bool)
+	// Watcher is nil if the node accepts no standby connection.
+	Watcher Watcher
 	// CountError counts an error that is sent to a client, and ignores nil.
 	CountError func(*protocol.Error)
 	Yjs        httpapi.Yjs
@@ -83,7 +83,7 @@ type Handler struct {
 func New(config Config) *Handler {
 	return &Handler{
 		config: config, keepalives: capacity.NewKeepaliveBudget(), startedAt: time.Now(),
-		standbys: standbySet{byPrimary: map[primaryNode]map[*connection]struct{}{}},
+		standbys: standbySet{byPrimary: map[primaryNode]*standbyGroup{}},
 	}
 }
 
@@ -138,7 +138,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if h.config.IsSlow != nil && h.config.IsSlow() {
 		hello.IsSlow = new(true)
 	}
-	if h.config.SetNodeWatched != nil {
+	if h.config.Watcher != nil {
 		hello.AcceptsStandby = new(h.hasStandbyCapacity())
 	}
 	if failure := h.config.Sites.FillHello(hello, r); failure != nil {

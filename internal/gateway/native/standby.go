@@ -16,21 +16,43 @@ const (
 	maxStandbyOccupancy, minEvictionOccupancy = 0.5, 0.75
 	// The warned clients all open their documents, so a batch is about what a node opens in the pause after it.
 	warningBatchSize, warningBatchPause = 256, 50 * time.Millisecond
+	// minReportInterval separates the reports about one node that reach the event loop.
+	minReportInterval = 20 * time.Millisecond
 )
+
+// Watcher checks the nodes that have standby connections here. Its methods do not block.
+type Watcher interface {
+	SetWatched(site, node string, isWatched bool)
+	HandleClientReport(site, node string, silence time.Duration)
+}
 
 // primaryNode is the node that the client of a standby connection uses.
 type primaryNode struct{ site, name string }
 
+// standbyGroup holds the standby connections for one node, of which it has at least one.
+type standbyGroup struct {
+	connections map[*connection]struct{}
+	reportedAt  time.Time
+}
+
 // standbySet holds the standby connections. The fabric watches each node that has any.
 type standbySet struct {
 	mutex     sync.Mutex
-	byPrimary map[primaryNode]map[*connection]struct{}
+	byPrimary map[primaryNode]*standbyGroup
 	count     int
+}
+
+// listConnections requires mutex.
+func (s *standbySet) listConnections(primary primaryNode) map[*connection]struct{} {
+	if group := s.byPrimary[primary]; group != nil {
+		return group.connections
+	}
+	return nil
 }
 
 func (h *Handler) hasStandbyCapacity() bool {
 	gate := h.config.Gate
-	return h.config.SetNodeWatched != nil && h.config.Hub.GetOccupancy() < maxStandbyOccupancy && !gate.IsBusy() && !h.isShortOfMemory()
+	return h.config.Watcher != nil && h.config.Hub.GetOccupancy() < maxStandbyOccupancy && !gate.IsBusy() && !h.isShortOfMemory()
 }
 
 func (h *Handler) isShortOfMemory() bool { return h.config.Gate.GetFreeBytes(admission.Background) < 0 }
@@ -57,12 +79,25 @@ func (c *connection) handleStandby(standby *protocol.Standby) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.byPrimary[primary] == nil {
-		s.byPrimary[primary] = map[*connection]struct{}{}
-		c.config.SetNodeWatched(primary.site, primary.name, true)
+		s.byPrimary[primary] = &standbyGroup{connections: map[*connection]struct{}{}}
+		c.config.Watcher.SetWatched(primary.site, primary.name, true)
 	}
-	s.byPrimary[primary][c] = struct{}{}
+	s.byPrimary[primary].connections[c] = struct{}{}
 	s.count++
 	return nil
+}
+
+// handleSilenceReport ignores a connection that is no standby, because the node may just have evicted it.
+func (c *connection) handleSilenceReport(silenceMs uint32) {
+	if c.primary == nil {
+		return
+	}
+	c.standbys.mutex.Lock()
+	defer c.standbys.mutex.Unlock()
+	if group := c.standbys.byPrimary[*c.primary]; group != nil && time.Since(group.reportedAt) >= minReportInterval {
+		group.reportedAt = time.Now()
+		c.config.Watcher.HandleClientReport(c.primary.site, c.primary.name, time.Duration(silenceMs)*time.Millisecond)
+	}
 }
 
 func (c *connection) endStandby() {
@@ -75,7 +110,7 @@ func (c *connection) endStandby() {
 
 // removeStandby requires standbySet.mutex.
 func (h *Handler) removeStandby(primary primaryNode, c *connection) {
-	connections := h.standbys.byPrimary[primary]
+	connections := h.standbys.listConnections(primary)
 	if _, isFound := connections[c]; !isFound {
 		return
 	}
@@ -83,7 +118,7 @@ func (h *Handler) removeStandby(primary primaryNode, c *connection) {
 	h.standbys.count--
 	if len(connections) == 0 {
 		delete(h.standbys.byPrimary, primary)
-		h.config.SetNodeWatched(primary.site, primary.name, false)
+		h.config.Watcher.SetWatched(primary.site, primary.name, false)
 	}
 }
 
@@ -100,8 +135,8 @@ func (h *Handler) EvictStandby() {
 func (h *Handler) takeAnyStandby() *connection {
 	h.standbys.mutex.Lock()
 	defer h.standbys.mutex.Unlock()
-	for primary, connections := range h.standbys.byPrimary {
-		for c := range connections {
+	for primary, group := range h.standbys.byPrimary {
+		for c := range group.connections {
 			h.removeStandby(primary, c)
 			return c
 		}
@@ -119,7 +154,7 @@ func (h *Handler) CountStandbys() int {
 // WarnStandbys sends a StandbyWarning to the clients of another node. It may block.
 func (h *Handler) WarnStandbys(site, node string, hasFailed bool) {
 	h.standbys.mutex.Lock()
-	connections := slices.Collect(maps.Keys(h.standbys.byPrimary[primaryNode{site, node}]))
+	connections := slices.Collect(maps.Keys(h.standbys.listConnections(primaryNode{site, node})))
 	h.standbys.mutex.Unlock()
 	body := &protocol.ServerMessage_StandbyWarning{StandbyWarning: protocol.StandbyWarning_STANDBY_WARNING_SILENT}
 	if hasFailed {

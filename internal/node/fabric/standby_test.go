@@ -24,12 +24,30 @@ func (c *cluster) watchOwner() (holders []*world.Node, warnings *[]bool) {
 	return holders, warnings
 }
 
+// pauseAndReport pauses the owner, and reports that to the follower as a typist does, 120 ms later.
+func (c *cluster) pauseAndReport(holders []*world.Node) {
+	const silence = 120 * time.Millisecond
+	holders[0].Pause()
+	c.RunFor(silence)
+	holders[1].Do(func() {
+		getFabric(holders[1]).Standbys().HandleClientReport(holders[0].Self.Site, holders[0].Self.Name, silence)
+	})
+}
+
 func TestStandbyNodeWarnsOfAnIdleNodeThatStops(t *testing.T) {
 	c := newCluster(t)
 	holders, warnings := c.watchOwner()
 	require.Empty(t, *warnings)
 	holders[0].Pause()
-	c.RunFor(350 * time.Millisecond)
+	c.RunFor(1100 * time.Millisecond)
+	require.Equal(t, []bool{false, true}, *warnings)
+}
+
+func TestOneClientsReportWarnsTheOthersAndTheVoters(t *testing.T) {
+	c := newCluster(t)
+	holders, warnings := c.watchOwner()
+	c.pauseAndReport(holders)
+	c.RunFor(160 * time.Millisecond)
 	require.Equal(t, []bool{false, true}, *warnings)
 	require.True(t, getFabric(holders[2]).Links().GetPeer(holders[0].Self).IsSuspected(), "the other follower is ready to vote")
 }
@@ -38,8 +56,8 @@ func TestStandbyNodeCallsNoStallAFailure(t *testing.T) {
 	c := newCluster(t)
 	holders, warnings := c.watchOwner()
 	for range 20 {
-		holders[0].Pause()
-		c.RunFor(210 * time.Millisecond)
+		c.pauseAndReport(holders)
+		c.RunFor(90 * time.Millisecond)
 		holders[0].Resume()
 		c.RunFor(1007 * time.Millisecond)
 	}

@@ -1,7 +1,7 @@
 // Package standby checks the nodes for which clients keep standby connections at this one.
 //
-// A client that only listens would have to ping its node many times a second to notice a failure soon. One
-// probe between two nodes does that for all their clients, and an active link needs none.
+// A client that only listens would have to ping its node many times a second to notice a failure soon. This node
+// learns of a silence from its own link, from the other voters or from any typist, and tells all the clients.
 package standby
 
 import (
@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// checkInterval is the most that a failure waits for the first probe, on a link without other traffic.
-	checkInterval = 60 * time.Millisecond
+	// probeInterval is how long a failure goes unnoticed at most, if nobody waits for the node.
+	probeInterval = 750 * time.Millisecond
 	// warningSilence exceeds the time in which TCP repairs a lost probe between nearby sites.
 	warningSilence = 100 * time.Millisecond
 	// maxWatchedCount bounds the probes that clients, who need no token for a standby, can cause.
@@ -39,6 +39,8 @@ const (
 type watchedPeer struct {
 	*link.Peer
 	level warningLevel
+	// reportedAt is when the other voters last got a report, or 0.
+	reportedAt time.Duration
 }
 
 // Watcher probes the watched nodes, and warns their clients and followers when one falls silent.
@@ -46,18 +48,19 @@ type Watcher struct {
 	// OnWarning, unless it is nil, passes a warning to the node's clients. It does not block.
 	OnWarning func(site, node string, hasFailed bool)
 
+	clock   *host.Clock
 	links   *link.Manager
 	overlay *overlay.Overlay
 	engine  *replication.Engine
 	watched []*watchedPeer
-	// timer is pending while watched is not empty.
-	timer *host.Timer
+	// probeTimer is pending while watched is not empty, and warningTimer while a silence is too short for a warning.
+	probeTimer, warningTimer *host.Timer
 }
 
 // NewWatcher returns a Watcher that watches no node.
 func NewWatcher(env *host.Environment, links *link.Manager, ring *overlay.Overlay, engine *replication.Engine) *Watcher {
-	w := &Watcher{links: links, overlay: ring, engine: engine}
-	w.timer = env.Clock.NewTimer(w.checkPeers)
+	w := &Watcher{clock: env.Clock, links: links, overlay: ring, engine: engine}
+	w.probeTimer, w.warningTimer = env.Clock.NewTimer(w.probePeers), env.Clock.NewTimer(w.updateLevels)
 	return w
 }
 
@@ -75,7 +78,7 @@ func (w *Watcher) SetWatched(site, node string, isWatched bool) {
 		if peer := w.findPeer(site, node); peer != nil {
 			peer.Watch()
 			w.watched = append(w.watched, &watchedPeer{Peer: peer})
-			w.timer.RunWithin(checkInterval)
+			w.probeTimer.RunWithin(probeInterval)
 		}
 	}
 }
@@ -89,21 +92,40 @@ func (w *Watcher) findPeer(siteName, nodeName string) *link.Peer {
 	return nil
 }
 
-func (w *Watcher) checkPeers() {
+func (w *Watcher) probePeers() {
 	for _, peer := range w.watched {
-		// The link dials a suspected peer again by itself, at a slower rate.
-		if !peer.IsSuspected() && peer.GetTimeSinceRoundTrip() >= checkInterval/2 {
+		// The link dials a suspected peer again by itself, and its keepalives suffice under load (I10).
+		if !peer.IsSuspected() && !peer.IsUnderLoad() && peer.GetTimeSinceRoundTrip() >= probeInterval/2 {
 			peer.Probe()
 		}
-		w.updateLevel(peer)
-		w.timer.RunWithin(checkInterval)
+		w.probeTimer.RunWithin(probeInterval)
 	}
 }
 
-// HandleHealthChange warns at once if peer is watched and has become suspected.
+// HandleClientReport checks a watched node that has not answered a client for silence. The report counts toward
+// the suspicion only for as long as that node has not answered this one either.
+func (w *Watcher) HandleClientReport(site, node string, silence time.Duration) {
+	index := w.findIndex(site, node)
+	if index < 0 {
+		return
+	}
+	peer := w.watched[index]
+	if silence = min(silence, timeouts.ClientSilence); peer.GetTimeSinceRoundTrip() >= silence && !peer.IsUnderLoad() {
+		peer.ConfirmSilence(silence + timeouts.ProbeDelay)
+		w.reportSilence(peer, silence)
+	}
+}
+
+// HandleHealthChange warns the clients of peer, if it is watched and that is due.
 func (w *Watcher) HandleHealthChange(peer *link.Peer) {
 	if index := w.findIndex(peer.Node().Site, peer.Node().Name); index >= 0 {
 		w.updateLevel(w.watched[index])
+	}
+}
+
+func (w *Watcher) updateLevels() {
+	for _, peer := range w.watched {
+		w.updateLevel(peer)
 	}
 }
 
@@ -114,8 +136,10 @@ func (w *Watcher) updateLevel(peer *watchedPeer) {
 		peer.level = warnedOfFailure
 	case !peer.IsOverdue():
 		peer.level = warnedOfNothing
-	case peer.SilenceDuration() >= warningSilence:
+	case peer.SilenceDuration() >= warningSilence || w.wasJustReported(peer):
 		peer.level = warnedOfSilence
+	default:
+		w.warningTimer.RunWithin(warningSilence - peer.SilenceDuration())
 	}
 	if peer.level <= previous || w.links.IsIsolated() {
 		return
@@ -123,18 +147,24 @@ func (w *Watcher) updateLevel(peer *watchedPeer) {
 	if w.OnWarning != nil {
 		w.OnWarning(peer.Node().Site, peer.Node().Name, peer.level == warnedOfFailure)
 	}
-	if previous == warnedOfNothing {
-		w.reportSilence(peer.Peer)
-	}
+	w.reportSilence(peer, peer.SilenceDuration())
+}
+
+func (w *Watcher) wasJustReported(peer *watchedPeer) bool {
+	return peer.reportedAt != 0 && w.clock.Now() < peer.reportedAt+timeouts.MaxStall
 }
 
 // reportSilence lets the other voters of peer's documents check it meanwhile, so that the clients' first requests find
-// them ready to vote. They discount timeouts.ProbeDelay, which is the wait before a probe, and these probes have none.
-func (w *Watcher) reportSilence(peer *link.Peer) {
-	silence, count := peer.SilenceDuration()+timeouts.ProbeDelay, 0
+// them ready to vote. A detector discounts timeouts.ProbeDelay, which is its own wait before a probe, and silence has none.
+func (w *Watcher) reportSilence(peer *watchedPeer, silence time.Duration) {
+	if w.wasJustReported(peer) {
+		return
+	}
+	peer.reportedAt = w.clock.Now()
+	count := 0
 	for _, replica := range w.engine.ListLoaded() {
 		if record := replica.Record(); location.Owner(record).GetName() == peer.Node().Name {
-			peer.ReportSilence(silence, record)
+			peer.ReportSilence(silence+timeouts.ProbeDelay, record)
 			if count++; count == maxReportedReplicas {
 				return
 			}

@@ -55,6 +55,7 @@ export class Connection {
   onSilence?: (signal: AbortSignal) => void;
   /** The node has called a token expired that is not, so another node should replace it. */
   onWrongClock?: (reason: BivaneError) => void;
+  onOverduePing?: (silenceMs: number) => void;
   onNetworkChange?: () => void;
   readonly throttle = new RequestThrottle();
   readonly transfer = new TransferTracker();
@@ -157,6 +158,11 @@ export class Connection {
   ): void {
     this.onStandbyWarning = onWarning;
     this.sendMessage({ id: 0, standby: { site, node } });
+  }
+
+  /** Has the node of a standby check that of the primary now. */
+  reportPrimarySilence(silenceMs: number): void {
+    this.sendMessage({ id: 0, primarySilenceMs: Math.ceil(silenceMs) });
   }
 
   endStandby(): void {
@@ -263,6 +269,7 @@ export class Connection {
         delaysPings: () => this.throttle.delaysPings,
         getBusyMs: () => this.throttle.remainingMs,
         sendPing: () => void this.measureRtt(),
+        handleOverduePing: (silenceMs) => this.onOverduePing?.(silenceMs),
         handleSilence: (signal) => this.onSilence?.(signal),
       },
       // The handshake takes at least two round trips.

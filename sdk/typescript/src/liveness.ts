@@ -13,6 +13,10 @@ const QUEUEING_HALF_LIFE_MS = 2000;
 const KEEPALIVE_INTERVAL_MS = 10_000;
 /** With a short keepalive interval, a phone's radio does not have to wake for the ping. */
 const SHORT_KEEPALIVE_TIMEOUT_MS = 400;
+/** A ping is overdue this long after its RTT. */
+const OVERDUE_PING_MS = 80;
+/** Lets a typist cause one ping for every other keystroke at most. */
+const MIN_CHECK_INTERVAL_MS = 200;
 const SECOND_SAMPLE_DELAY_MS = 1000;
 /** A ping may be queued behind a page of which no part has arrived yet. */
 const DOWNLOAD_TIMEOUT_MS = 2000;
@@ -36,6 +40,8 @@ export interface LivenessTarget {
   pingsRarely?(): boolean;
   delaysPings?(): boolean;
   sendPing(): void;
+  /** A ping has had no answer. The node has owed one for `silenceMs`. */
+  handleOverduePing?(silenceMs: number): void;
   /** The node is silent. `signal` aborts when it sends a message or the monitor stops. */
   handleSilence(signal: AbortSignal): void;
 }
@@ -51,6 +57,7 @@ export class LivenessMonitor {
   private phase: "idle" | "waiting" | "pinged" = "idle";
   private silence?: AbortController;
   private timer?: ReturnType<typeof setTimeout>;
+  private overdueTimer?: ReturnType<typeof setTimeout>;
   private sampleTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -89,6 +96,12 @@ export class LivenessMonitor {
     if (this.phase !== "pinged" && this.getBusyMs() <= 0) this.startPing();
   }
 
+  /** Pings unless the node has just answered, because another socket has sent it something that has no answer. */
+  checkAfterSend(): void {
+    if (performance.now() - this.pingedAt >= MIN_CHECK_INTERVAL_MS && !this.target.delaysPings?.())
+      this.checkConnection();
+  }
+
   /** Records that the client sent a message that has an answer. */
   recordRequest(): void {
     if (this.phase !== "idle") return;
@@ -100,6 +113,7 @@ export class LivenessMonitor {
   recordMessage(): void {
     this.silentSince = performance.now();
     if (this.phase !== "pinged") return;
+    clearTimeout(this.overdueTimer);
     this.silence?.abort();
     this.startWaiting();
   }
@@ -126,6 +140,7 @@ export class LivenessMonitor {
 
   stop(): void {
     clearTimeout(this.sampleTimer);
+    clearTimeout(this.overdueTimer);
     clearTimeout(this.timer);
     this.silence?.abort();
   }
@@ -167,6 +182,10 @@ export class LivenessMonitor {
     this.pingedAt = performance.now();
     this.target.sendPing();
     this.checkPing(0);
+    const waitedMs = this.target.getExpectation() === "none" ? 0 : this.pingedAt - this.silentSince;
+    const overdueMs = this.extendForQueueing(OVERDUE_PING_MS);
+    const reportSilence = () => this.target.handleOverduePing?.(waitedMs + overdueMs);
+    this.overdueTimer = setTimeout(reportSilence, this.rttMs + overdueMs);
   }
 
   /**

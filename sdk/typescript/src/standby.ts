@@ -2,6 +2,7 @@ import { Deferred, sleep } from "./async.ts";
 import { addJitter } from "./backoff.ts";
 import type { Connection } from "./connection.ts";
 import { dialSite } from "./dialer.ts";
+import { selectNodeIndex } from "./node-index.ts";
 import { StandbyWarning } from "./protocol.ts";
 import type { SiteRanking } from "./sites.ts";
 import { chooseSite, computeTakeoverDelayMs, type PrimaryState } from "./standby-rules.ts";
@@ -17,6 +18,8 @@ const DIAL_TIMEOUT_MS = 5000;
 /** A standby is closed within this time of becoming unneeded. One that lasts as long resets the backoff. */
 const REVIEW_INTERVAL_MS = 25_000;
 const WARNING_LIFETIME_MS = 2000;
+/** An isolated node still answers pings when its neighbour calls it failed, and answers "site_isolated" a little later. */
+const ISOLATION_CHECK_DELAYS_MS = [80, 160];
 
 /** The options of a StandbyKeeper. */
 export interface StandbyOptions {
@@ -42,6 +45,9 @@ export class StandbyKeeper {
     private readonly options: StandbyOptions,
   ) {
     if (primary.hello.acceptsStandby !== undefined) this.keepSpare().catch(() => {});
+    primary.onOverduePing = (silenceMs) => {
+      if (this.describePrimary() === "pinged") this.spare?.reportPrimarySilence(silenceMs);
+    };
     primary.signal.addEventListener("abort", () => {
       // A node that sends its clients away probably has others in its site that work.
       if (this.describePrimary()) this.reviewSpare();
@@ -79,7 +85,12 @@ export class StandbyKeeper {
     const currentIndex = ranking.findSiteIndex(primary.url, primary.hello.site);
     const site = sites[chooseSite(sites, currentIndex, failureCount)];
     if (!site || primary.closeReason) return undefined;
-    const spare = await dialSite(site, ranking, DIAL_TIMEOUT_MS, controller.signal);
+    // The clients of one node choose alike, so that few nodes have to watch it.
+    const url =
+      ranking.findDocumentUrl(site) ??
+      site.urls[selectNodeIndex(primary.hello.node, site.urls.length)]!;
+    const node = { ...site, urls: [url] };
+    const spare = await dialSite(node, ranking, DIAL_TIMEOUT_MS, controller.signal);
     // If sites share a URL, DNS or anycast chooses among them.
     const isUseful = spare.hello.acceptsStandby && spare.hello.site !== primary.hello.site;
     if (!isUseful || controller.signal.aborted) return void spare.close();
@@ -89,8 +100,19 @@ export class StandbyKeeper {
   }
 
   private handleWarning(warning: StandbyWarning): void {
-    if (warning === StandbyWarning.STANDBY_WARNING_FAILED)
+    if (warning === StandbyWarning.STANDBY_WARNING_FAILED) {
       this.failedUntil = performance.now() + WARNING_LIFETIME_MS;
+      for (const delayMs of ISOLATION_CHECK_DELAYS_MS)
+        this.runAfter(delayMs, () => this.checkPrimary());
+    }
+    this.checkPrimary();
+  }
+
+  private runAfter(delayMs: number, action: () => void): void {
+    sleep(delayMs, this.controller.signal).then(action, () => {});
+  }
+
+  private checkPrimary(): void {
     if (this.describePrimary() === "answering") this.primary.liveness!.checkConnection();
     this.reviewSpare();
   }
@@ -117,10 +139,7 @@ export class StandbyKeeper {
       spare.endStandby();
       this.takeover.resolve((this.successor = spare));
     } else if (delayMs) {
-      sleep(delayMs, this.controller.signal).then(
-        () => this.reviewSpare(),
-        () => {},
-      );
+      this.runAfter(delayMs, () => this.reviewSpare());
     }
   }
 }

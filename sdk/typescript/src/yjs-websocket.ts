@@ -5,6 +5,8 @@ import type { Connector } from "./connector.ts";
 import { BivaneError } from "./errors.ts";
 
 const YJS_PATH = "/yjs/";
+/** The first byte of the messages that carry updates. */
+const SYNC_MESSAGE_TYPE = 0;
 /** After this long without a node, an open socket reports a close, so that the provider shows its real status. */
 const MAX_GAP_MS = 1000;
 const SEARCH_POLL_INTERVAL_MS = 10;
@@ -65,7 +67,9 @@ export class FollowingWebSocket {
 
   /** Drops `data` between two nodes. */
   send(data: Uint8Array<ArrayBuffer>): void {
-    if (this.readyState === this.OPEN) this.socket!.send(data);
+    if (this.readyState !== this.OPEN) return;
+    this.socket!.send(data);
+    if (data[0] === SYNC_MESSAGE_TYPE) this.connector.connection?.liveness!.checkAfterSend();
   }
 
   close(): void {

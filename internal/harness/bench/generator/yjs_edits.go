@@ -42,6 +42,9 @@ func (c *yjsClient) submitEdit(data []byte, scheduled time.Duration) {
 	update := c.writer.RecordSubmit(convertToText(data), c.member.document.random.IntN(replacementOdds) == 0)
 	c.edits = append(c.edits, yjsEdit{c.writer.Clock(), scheduled})
 	c.socket.sendMessage(yjs.MessageUpdate, update)
+	if path := c.member.connection; c.socket != nil && !path.isPlainYjs {
+		path.getClient().CheckNode()
+	}
 }
 
 func (c *yjsClient) countEditsUpTo(clock uint64) int {

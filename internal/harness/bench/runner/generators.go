@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// connectionsPerGenerator leaves a margin, below a limit of 20,000 open files, for each client to
+	// connectionsPerGenerator leaves a margin, below a limit of 20,000 open files, for each client to keep a standby and to
 	// dial three nodes at once when its site fails.
-	connectionsPerGenerator = 4500
+	connectionsPerGenerator = 3000
 	// messagesPerGenerator is the rate of edits and deliveries that one generator handles without lag.
 	messagesPerGenerator = 20_000
 	sessionsPerGenerator = 50_000

@@ -43,7 +43,7 @@ export interface ServerFrame {
 export interface ClientMessage {
   /**
    * The session or request. Each Open and Request takes an ID above every earlier one on the
-   * connection, starting at 1. Messages for a session that has ended are ignored. 0 for Ping and Standby.
+   * connection, starting at 1. Messages for a session that has ended are ignored. 0 for a message about the whole connection.
    */
   id: number;
   open?: Open | undefined;
@@ -61,7 +61,11 @@ export interface ClientMessage {
     | undefined;
   /** Replaces Open.hidden. */
   setHidden?: boolean | undefined;
-  standby?: Standby | undefined;
+  standby?:
+    | Standby
+    | undefined;
+  /** The node of the Standby has not answered for this long, so this node should check it now. */
+  primarySilenceMs?: number | undefined;
 }
 
 /** ServerMessage is one event. */
@@ -884,6 +888,7 @@ function createBaseClientMessage(): ClientMessage {
     yjsUpdate: undefined,
     setHidden: undefined,
     standby: undefined,
+    primarySilenceMs: undefined,
   };
 }
 
@@ -921,6 +926,9 @@ export const ClientMessage: MessageFns<ClientMessage> = {
     }
     if (message.standby !== undefined) {
       Standby.encode(message.standby, writer.uint32(2562).fork()).join();
+    }
+    if (message.primarySilenceMs !== undefined) {
+      writer.uint32(2568).uint32(message.primarySilenceMs);
     }
     return writer;
   },
@@ -1024,6 +1032,14 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             }
 
             message.standby = Standby.decode(reader, reader.uint32());
+            continue;
+          }
+          case 321: {
+            if (tag !== 2568) {
+              break;
+            }
+
+            message.primarySilenceMs = reader.uint32();
             continue;
           }
         }
