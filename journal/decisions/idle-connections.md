@@ -27,3 +27,11 @@ A comparison with Hocuspocus showed two costs in the gateway. An idle y-websocke
 - `large-audience` has not improved. In single runs on 20 cores of a busy machine, its delivery p99 was 31 ms above the path, against
   26 ms for a build without admission control. With 2 processors a node it was 48 against 45 ms.
 - While 6,000 clients redial a one-core node over TLS, its Yjs clients stay connected, but their delivery p99 is 305 ms.
+
+## TLS buffers
+
+With 6,000 idle native connections over TLS and no sessions, a heap profile had 8.7 KB for each. Of that, 3.6 KB were the two input buffers of `tls.Conn`, which the handshake sizes and a paste enlarges.
+An idle connection now returns one to a pool and drops the other, which leaves 5.5 KB: 1.8 for the two ciphers, 0.9 for `tls.Conn`, 1.5 for the gateway, and about 0.4 of unrelated work during the run.
+
+`crypto/tls` has no method for this, so the fields are found by reflection at the start, which fails with a Go version that lacks them. A record layer of our own, or kernel TLS, would save the ciphers too,
+but needs the session's keys and reimplements key updates.

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -44,6 +45,9 @@ type encryptedConn struct {
 	*tls.Conn
 	config   *TLSConfig
 	hasInput bool
+	// isReleased is set from releaseBuffers until borrowBuffer, which sets borrowed. The reader owns both.
+	isReleased bool
+	borrowed   *bytes.Buffer
 }
 
 // ConnectionState completes the handshake, and closes the connection if that fails. net/http calls it once,
@@ -64,7 +68,13 @@ func (c *encryptedConn) ConnectionState() tls.ConnectionState {
 }
 
 func (c *encryptedConn) Read(buffer []byte) (int, error) {
+	if c.isReleased {
+		c.borrowBuffer()
+	}
 	count, err := c.Conn.Read(buffer)
+	if count == 0 && errors.Is(err, errNoInput) {
+		c.releaseBuffers()
+	}
 	if count > 0 && !c.hasInput {
 		c.hasInput = true
 		maskStrayPercents(buffer[:count])
