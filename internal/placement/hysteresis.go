@@ -31,8 +31,13 @@ type hysteresis struct {
 	regroupDeadline time.Duration
 }
 
+func hasRisenRTT(entries []weightedSite) bool {
+	return slices.ContainsFunc(entries, weightedSite.HasRisenRTT)
+}
+
+// isSettled also holds while an RTT to the editors has just risen, because a gain then comes from the network too.
 func (t *tracker) isSettled(entries []weightedSite) bool {
-	return t.peopleDigest == t.settledDigest && slices.ContainsFunc(entries, func(entry weightedSite) bool {
+	return (t.peopleDigest == t.settledDigest || hasRisenRTT(entries)) && slices.ContainsFunc(entries, func(entry weightedSite) bool {
 		return t.placer.overlay.EstimateRTT(entries[0].Site, entry.Site) > maxUrgentLoss
 	})
 }
@@ -49,7 +54,7 @@ func (t *tracker) restrictCandidates(entries []weightedSite, candidates []candid
 		return candidates, false
 	}
 	// A delay that no site has published may be one flap of a link, or may come from the document's own load.
-	hasTraveller := p.env.Clock.Now() < t.arrivalDeadline+reconnectPeriod
+	hasTraveller := p.env.Clock.Now() < t.arrivalDeadline+reconnectPeriod && !hasRisenRTT(entries)
 	if !t.isFailover && !hasTraveller && !p.overlay.LocalSite().HasImpairedNode() {
 		return candidates, true
 	}

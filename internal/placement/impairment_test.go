@@ -168,6 +168,25 @@ func TestShortSpikesDoNotMoveASettledDocument(t *testing.T) {
 	require.Equal(t, 1, c.moveCount)
 }
 
+func TestSpikeDoesNotMoveADocumentWhosePeopleHaveJustChanged(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	for _, site := range []int{west, east} {
+		c.openSession(site, true).startTyping(time.Hour, 300*time.Millisecond)
+	}
+	c.RunFor(25 * time.Second)
+	for site := middle; site < east; site++ {
+		c.extraRTTs[[2]int{site, east}] = 150 * time.Millisecond
+	}
+	c.RunFor(10 * time.Second)
+	for _, site := range []int{west, east} {
+		c.openSession(site, true).startTyping(time.Hour, 300*time.Millisecond)
+	}
+	c.RunFor(15 * time.Second)
+	clear(c.extraRTTs)
+	c.RunFor(time.Minute)
+	require.Equal(t, 1, c.moveCount)
+}
+
 func TestSiteThatIsIsolatedRepeatedlyGetsItsDocumentBackOnlyAfterwards(t *testing.T) {
 	c := startCluster(t, placement.Config{})
 	c.allowsErrors = true

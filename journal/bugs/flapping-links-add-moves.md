@@ -13,8 +13,35 @@ without faults. These are single runs of seed 1, on a machine with a load averag
 | A settled document needs a gain of 25% instead of 10% | 134 | 156, and 5 for one document |
 
 Neither change met the limit, their gain may be noise, and the mean ack rose from 117 to about 125 ms with each, so neither was adopted.
-Most moves happen in the first minute, when the faults overlap the first placement, and no document moved more than 4 times. Which rule causes the
-additional moves was not established.
 
-`TestFlappingLinksAddFewMoves` in `harness/bench/replay` is expected to fail. It compares replays with and without the faults at a tenth of
-the size (10 and 4 moves), because the miss of the limit itself takes 24 processes and 150 s.
+## Cause
+
+A replay that printed each move showed two kinds among the 67 that the faults added to 88.
+
+- 61 left London, whose links were all 100 ms slower, and each gained over 50 ms an edit. No document left it twice. A steady fault causes
+  the same moves, and they are right.
+- The others followed one flap of the links between New York and Europe, and many returned later. The rule of 35 s did not apply to them,
+  because their people had changed since their last review, which happens at every turn.
+
+## Partial fix
+
+A document with distant editors also counts as settled for a minute after the RTT to one of them has risen sharply.
+
+| replay | moves before | after | mean ack before, ms | after |
+|---|---|---|---|---|
+| Seed 1 | 155 | 144 | 112 | 112 |
+| Seed 2 | 120 | 106 | 97.3 | 97.7 |
+| Seed 3 | 122 | 107 | 95.2 | 96.9 |
+
+On real nodes, a new editor's arrival also skipped the 35 s, and the bench's probes after each heal are such editors. It no longer does
+while the RTT has risen. One run each had 187 moves before that change and 167 after it, and at most 5 and 7 for one document.
+
+## Still open
+
+The first placements (about 90) and the departures from London (about 60) already reach the limit of 150. A document whose silent editors
+leave an isolated site and return also follows the other region each time, as did the one with the most moves in an earlier run.
+
+## Tests
+
+`TestSpikeDoesNotMoveADocumentWhosePeopleHaveJustChanged` in `placement` fails without the fix. `TestFlappingLinksAddFewMoves` in `harness/bench/replay`
+compares replays with and without the faults at a tenth of the size, and is expected to fail.

@@ -9,6 +9,8 @@ const (
 	bucketCount = 8
 	// BucketDuration is the time over which a Filter reduces samples to their minimum.
 	BucketDuration = time.Second
+	// floorPeriod is how long Filter.Floor remembers a lower estimate.
+	floorPeriod = time.Minute
 )
 
 // Filter estimates the propagation delay of a path from RTT samples. Queueing only adds delay, and
@@ -21,6 +23,8 @@ type Filter struct {
 	count       int
 	bucketStart time.Duration
 	rtt         time.Duration
+	// The estimate was last near floor at floorSeenAt.
+	floor, floorSeenAt time.Duration
 }
 
 // Add records a sample that was taken at time now.
@@ -35,10 +39,16 @@ func (f *Filter) Add(now, sample time.Duration) {
 	sorted := f.minima
 	slices.Sort(sorted[:f.count])
 	f.rtt = sorted[(f.count-1)/4]
+	if f.count == 1 || f.rtt <= f.floor+f.floor/10 || now-f.floorSeenAt > floorPeriod {
+		f.floor, f.floorSeenAt = f.rtt, now
+	}
 }
 
 // RTT returns the estimate, or false before the first sample.
 func (f *Filter) RTT() (time.Duration, bool) { return f.rtt, f.count > 0 }
+
+// Floor returns the estimate from before a rise of the last minute, or else the present one.
+func (f *Filter) Floor() time.Duration { return f.floor }
 
 // BucketCount returns the number of separate seconds that support the estimate.
 func (f *Filter) BucketCount() int { return f.count }

@@ -109,6 +109,12 @@ func (s *Site) GetMeasuredRTT() (time.Duration, bool) {
 	return s.filter.RTT()
 }
 
+// HasRisenRTT reports whether the RTT from this node to the site has risen sharply within the last minute.
+func (s *Site) HasRisenRTT() bool {
+	rtt, isMeasured := s.GetMeasuredRTT()
+	return isMeasured && IsLate(rtt, s.filter.Floor())
+}
+
 func (s *Site) isMeasured() bool { return s.filter != nil }
 
 func (s *Site) isUnmeasured() bool { return s.filter == nil }
