@@ -75,6 +75,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [two-region-tail.md](decisions/two-region-tail.md): why documents with distant editors moved too late, and a steeper penalty.
 - [vanished-sessions.md](decisions/vanished-sessions.md): following a traveller whose old session is still open.
 - [people-weights.md](decisions/people-weights.md): weighing people instead of connections, and telling a handoff from a turn.
+- [node-health.md](decisions/node-health.md): one state for a node that runs but cannot reach other sites, write or keep up.
 - [impairments.md](decisions/impairments.md): sites whose uplink or disk is slow for a while, or flaps.
 - [change-feed.md](decisions/change-feed.md): listing documents and following their changes through the home shards.
 - [joining-cost.md](decisions/joining-cost.md): forming a large cluster on few cores.

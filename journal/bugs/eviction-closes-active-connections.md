@@ -1,6 +1,6 @@
 # At a low limit on open files, eviction closes peer connections that are in use
 
-Found by a model acting as an independent tester. **Open.** The [limit on peer connections](peers-take-store-descriptors.md) caused it.
+Found by a model acting as an independent tester. The [limit on peer connections](peers-take-store-descriptors.md) caused it.
 
 ## Symptom
 
@@ -26,6 +26,20 @@ It changed almost nothing in one run of the tester's script, and was not kept.
 Lending the store's unused descriptors to peers was not tried. The store would have to get one back before each open, or it stops the node.
 The limit stays, because a node without it exited when its peers took those descriptors.
 
+## Fix
+
+The transport evicts by usage, and only then by age: first idle connections, then those with an unanswered hello or ping, then those with a call or a transfer
+in the last 2 s, and last its own unfinished dials. An evicted dial made the link suspect its peer, so that further requests for that peer failed at once.
+
+These are single runs with 70 sites, 55 idle clients and four readers at the limited node.
+
+| build | failed remote reads | suspicions at the node |
+|---|---|---|
+| unchanged | 116 of 276 | 948 |
+| Calls last, and dials ranked with pings | 31 of 388 | 80 |
+| Dials last | 0 of 204 | 160 |
+| And transfers ranked with calls. Three reads of 30 MiB succeeded too | 0 of 196 | 109 |
+
 ## Test
 
-`TestEvictionKeepsAConnectionThatAwaitsAReply` in `internal/network/transport` is expected to fail.
+`TestEvictionKeepsAConnectionThatAwaitsAReply` in `internal/network/transport`.

@@ -1,14 +1,12 @@
 package transport_test
 
 import (
-	"fmt"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 const maxConnections = 1 << 16
@@ -50,10 +48,6 @@ func TestEvictionKeepsAConnectionThatAwaitsAReply(t *testing.T) {
 
 	reader.Dial(limited.address)
 	reader.Dial(limited.address)
-	cause := limited.waitForClose()
-	var symptom error
-	if limited.closedID == requestID {
-		symptom = fmt.Errorf("the connection that awaits a reply has ended: %w", cause)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.ErrorContains(t, limited.waitForClose(), "limit on open files")
+	require.NotEqual(t, requestID, limited.closedID)
 }

@@ -35,6 +35,7 @@ func (t *Transport) DialAny(address string) host.ConnectionID {
 
 func (t *Transport) dialName(address string, attemptDelay time.Duration, orderHosts func([]string)) host.ConnectionID {
 	return t.startConnection(func(c *connection) error {
+		c.awaitedInput.Store(uint32(usageDialling))
 		t.admitConnection(c)
 		ctx, cancel := context.WithTimeout(c.ctx, timeouts.Handshake)
 		defer cancel()
