@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/socket"
@@ -91,4 +92,34 @@ func TestTenantLeavesConnectionsToOthers(t *testing.T) {
 	s := f.dialSocket()
 	s.sendMessages(fmt.Sprintf(`id: 1 request { document_id: "greedy" token: %q read {} }`, greedyToken))
 	require.Equal(t, protocol.CodeOverloaded, readUntil(s, (*protocol.ServerMessage).GetGoAway).Code)
+}
+
+func TestYjsMessagesUseTheShareOfTheirTenant(t *testing.T) {
+	t.Parallel()
+	issuer, loop := authtest.NewIssuer(t), capacitytest.NewLoop()
+	f := startGateway(t, gateway.Config{Verifier: issuer.Verifier, Gate: loop.Gate})
+	token := issueTenantToken(issuer, "greedy")
+	grant, _ := issuer.Verifier.Authorize(token, "greedy", auth.Read)
+	conn, _, err := websocket.Dial(t.Context(), f.URL+"/yjs/greedy?token="+token, nil)
+	require.NoError(t, err)
+	defer conn.CloseNow() //nolint:errcheck // The test has ended.
+	hasShare := func() bool {
+		results := make(chan bool)
+		loop.Post(admission.Edit, func() { results <- loop.HasShare(grant.Tenant()) })
+		return <-results
+	}
+	// A slow event, while five other tenants each use a tenth of a core, sets the lowest limit.
+	loop.Post(admission.Control, func() {
+		for offset := range admission.Tenant(5) {
+			loop.ChargeShare(grant.Tenant()+1+offset, 6*time.Millisecond)
+		}
+		loop.Post(admission.Control, func() {})
+		loop.AdvanceClock(60 * time.Millisecond)
+	})
+	require.True(t, hasShare())
+	empty := yjs.EncodeAwareness(nil)
+	for range 100 {
+		require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, append(yjs.EncodeMessageHeader(yjs.MessageAwareness, len(empty)), empty...)))
+	}
+	require.Eventually(t, func() bool { return !hasShare() }, testTimeout, time.Millisecond)
 }

@@ -27,6 +27,9 @@ The cells have the typist's p50 and p99 in ms, and the load's rate. The idle typ
 
 We expected the mean to suffice. It restores the median, but the node then spends a tenth of its time saturated, which is the p99.
 
+A y-websocket flood escaped at first, with a p99 of 94 ms at 77,000 updates a second. Its gateway merges updates, so the event loop saw little of their cost.
+The reader now pays for every 32 messages, and waits for its share. That gave 16 ms at 21,000 a second.
+
 ## Cost
 
 A prompt node has idle time, so the heaviest tenant gets far less than the saturated node would give it. Three rules confine that price to nodes where it buys something:

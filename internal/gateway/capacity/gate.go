@@ -77,6 +77,14 @@ func (g *Gate) WaitForTenant(ctx context.Context, timeout time.Duration, tenant 
 	return retryRefusals(ctx, timeout, func() *protocol.Error { return g.CheckTenant(tenant, class) })
 }
 
+// PayForInput charges tenant for cost of CPU time that a reader has used outside the event loop, and waits for
+// its share for up to admission.MaxDelay.
+func (g *Gate) PayForInput(tenant admission.Tenant, cost time.Duration) {
+	g.waitForStart(admission.MaxDelay, func(start func()) {
+		g.Post(admission.Edit, func() { g.UseShare(tenant, admission.Edit, cost, start) })
+	})
+}
+
 // AdmitOpen is AdmitRequest in the class Read. Refusing an open also refuses the edits behind it, so one that
 // hasEdits passes a backlog of reads. It starts with its first edit, so it passes only while such starts are prompt.
 func (g *Gate) AdmitOpen(sizeBytes int, hasEdits bool) *protocol.Error {

@@ -32,6 +32,9 @@ const (
 	maxViewerMessageBytes = service.MaxEditBytes
 	// maxStateVectorBytes holds about 150,000 clients. A larger state vector counts as empty.
 	maxStateVectorBytes = 1 << 20
+	// Each chargedMessageCount messages count toward their tenant's share together, with messageCost of CPU time each.
+	chargedMessageCount = 32
+	messageCost         = 15 * time.Microsecond
 )
 
 var errReadOnly = protocol.NewError(protocol.CodePermissionDenied, "the token does not grant write, so local changes are not stored")
@@ -52,6 +55,8 @@ type connection struct {
 	hasTokenInURL   bool
 	// isSingleProvider is set if the application has declared that its Y.Doc gets remote content only from this node.
 	isSingleProvider bool
+	// The reader owns messageCount.
+	messageCount int
 
 	// The remaining fields are zero if the handshake was refused.
 	room *room
@@ -197,7 +202,16 @@ func (c *connection) ReceiveMessage() error {
 	if failure := c.handleMessage(data); failure != nil {
 		c.closeWithError(failure)
 	}
+	c.chargeMessage()
 	return nil
+}
+
+// chargeMessage slows the reader of a tenant beyond its share. Updates are merged before they reach the event loop,
+// which would otherwise see little of their cost.
+func (c *connection) chargeMessage() {
+	if c.messageCount++; c.messageCount%chargedMessageCount == 0 && c.tenant != admission.NoTenant && c.socket.InputContext().Err() == nil {
+		c.handler.config.Gate.PayForInput(c.tenant, chargedMessageCount*messageCost)
+	}
 }
 
 func (c *connection) getMessageLimit() int {
