@@ -25,6 +25,8 @@ const (
 	stallConfirmationDelay = 100 * time.Millisecond
 	// maxExcusedStallAtTimeout is the stall that fails a request at its timeout, even if the process has waited for the CPU.
 	maxExcusedStallAtTimeout = service.RequestTimeout - blockedLoopTimeout
+	// stallCheckAge follows the fabric's own timeouts, and leaves the rest of service.RequestTimeout to the answer.
+	stallCheckAge = service.RequestTimeout - replyMargin
 	// discardTimeout is how long the rest of a refused body is read.
 	discardTimeout = 2 * time.Second
 )
@@ -86,7 +88,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 	request.HistoryId, request.ElapsedMs = c.target.HistoryID, uint32(time.Since(c.receivedAt).Milliseconds())
 	request.Tenant = uint32(c.target.Tenant)
 	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) { responses <- response })
-	timeouts := time.NewTimer(time.Until(c.receivedAt.Add(service.RequestTimeout)))
+	timeouts := time.NewTimer(time.Until(c.receivedAt.Add(stallCheckAge)))
 	defer timeouts.Stop()
 	for {
 		select {
