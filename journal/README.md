@@ -44,6 +44,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [raft-package.md](decisions/raft-package.md): the rules of Raft without I/O, and callbacks that run after a step.
 - [old-disks.md](decisions/old-disks.md): the recovery rules that keep one owner when nodes start from old disks.
 - [resumed-terms.md](decisions/resumed-terms.md): opening a closed document without an election.
+- [cheap-opens.md](decisions/cheap-opens.md): the CPU time of an open, a first edit and a close.
 - [recovery-time.md](decisions/recovery-time.md): the round trips and the CPU time of a recovery under those rules.
 - [stop-token-confirmation.md](decisions/stop-token-confirmation.md): what a planned restart needs beside the holders of its token.
 - [late-attempts.md](decisions/late-attempts.md): fencing refused HTTP appends and abandoned moves.
@@ -57,6 +58,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [hints-and-path-compression.md](decisions/hints-and-path-compression.md): what hints and path compression each gain.
 - [routing-in-partitions.md](decisions/routing-in-partitions.md): avoiding delays in routing while a site is cut off.
 - [parallel-detection.md](decisions/parallel-detection.md): running the timeouts of the client, the router and the voters at the same time.
+- [early-elections.md](decisions/early-elections.md): electing an owner before the clients of a failed node return.
 - [request-path.md](decisions/request-path.md): deadlines, admission and batches between the gateway and the owner, and a storm that tests them.
 - [client-expiry.md](decisions/client-expiry.md): forgetting past clients without applying a retry twice.
 - [final-answers.md](decisions/final-answers.md): keeping an abandoned attempt from taking effect after its request was answered.

@@ -25,7 +25,7 @@ and a rollback, and 30,000 random walks. A resumption in a later boot gives an o
 
 The first runs of the model held trivially, because the new step was never enabled. The ablation showed that by holding too.
 
-The close still sends a heartbeat and a signal. Without them, followers stay in memory for 5 minutes and are stored with an uncommitted tail.
+The close still sends [a signal](cheap-opens.md). Without it, followers stay in memory for 5 minutes and are stored with an uncommitted tail.
 
 ## Results
 

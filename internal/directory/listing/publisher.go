@@ -21,7 +21,8 @@ const (
 	publicationInterval = 20 * time.Second
 	// sendDelay lets a node's publications share frames and wake-ups.
 	sendDelay = time.Second
-	sendCost  = 100 * time.Microsecond
+	// requestCost and summaryCost include the CPU of the shard's replicas.
+	requestCost, summaryCost = 200 * time.Microsecond, 60 * time.Microsecond
 )
 
 // Publisher sends the summaries of a node's documents to their home shards. It implements duty.Worker.
@@ -29,7 +30,10 @@ type Publisher struct {
 	Dependencies
 	// unsent is keyed by the index of a home shard.
 	unsent map[int][]publication
-	timer  *host.Timer
+	// dueIndexes holds the shards that the current round has yet to send to. A round has one deferred step at a time, so
+	// on a busy node the batches grow and the cost of a summary falls.
+	dueIndexes []int
+	timer      *host.Timer
 }
 
 type publication struct {
@@ -40,7 +44,7 @@ type publication struct {
 // NewPublisher returns an idle publisher.
 func NewPublisher(dependencies Dependencies) *Publisher {
 	p := &Publisher{Dependencies: dependencies, unsent: map[int][]publication{}}
-	p.timer = p.Env.Clock.NewTimer(p.sendPublications)
+	p.timer = p.Env.Clock.NewTimer(p.startRound)
 	return p
 }
 
@@ -69,13 +73,33 @@ func (p *Publisher) Run(task duty.Task, done func(*wire.DutyMark)) {
 	p.timer.RunWithin(sendDelay)
 }
 
-func (p *Publisher) sendPublications() {
-	for _, index := range slices.Sorted(maps.Keys(p.unsent)) {
-		for batch := range slices.Chunk(p.unsent[index], directory.MaxSummaryCount) {
-			p.Env.Admission.Defer(admission.Background, sendCost, func() { p.sendBatch(index, batch) })
-		}
+func (p *Publisher) startRound() {
+	if len(p.dueIndexes) == 0 {
+		p.dueIndexes = slices.Sorted(maps.Keys(p.unsent))
+		p.deferNextBatch()
 	}
-	clear(p.unsent)
+}
+
+func (p *Publisher) deferNextBatch() {
+	if len(p.dueIndexes) == 0 {
+		if len(p.unsent) > 0 {
+			p.timer.RunWithin(sendDelay)
+		}
+		return
+	}
+	index := p.dueIndexes[0]
+	count := min(len(p.unsent[index]), directory.MaxSummaryCount)
+	p.Env.Admission.Defer(admission.Background, requestCost+time.Duration(count)*summaryCost, func() {
+		batch := p.unsent[index][:count]
+		if p.unsent[index] = p.unsent[index][count:]; len(p.unsent[index]) == 0 {
+			delete(p.unsent, index)
+		}
+		if p.dueIndexes = p.dueIndexes[1:]; count == directory.MaxSummaryCount && p.unsent[index] != nil {
+			p.dueIndexes = append(p.dueIndexes, index)
+		}
+		p.sendBatch(index, batch)
+		p.deferNextBatch()
+	})
 }
 
 func (p *Publisher) sendBatch(shardIndex int, batch []publication) {
