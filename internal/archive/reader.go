@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/document/duty"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -171,9 +172,23 @@ func (h *historyRead) queryArchive(partial *wire.Page, deadline time.Duration) {
 			next()
 			return
 		}
-		h.env.Allocate(int(fragment.TotalBytes), func(buffer []byte) {
-			*getFirstData(page) = append(buffer, *getFirstData(page)...)
-			next()
-		})
+		h.allocateData(page, int(fragment.TotalBytes), next)
+	})
+}
+
+// allocateData gives page room for all fragments. That counts toward the node's memory until the read ends.
+func (h *historyRead) allocateData(page *wire.Page, totalBytes int, next func()) {
+	if !h.env.Admission.TryReserve(admission.Read, totalBytes, 0) {
+		h.done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "node %q has no memory for %d bytes of a version", h.env.Self.Name, totalBytes))
+		return
+	}
+	done := h.done
+	h.done = func(response *wire.Response) {
+		h.env.Admission.Release(admission.Read, totalBytes)
+		done(response)
+	}
+	h.env.Allocate(totalBytes, func(buffer []byte) {
+		*getFirstData(page) = append(buffer, *getFirstData(page)...)
+		next()
 	})
 }

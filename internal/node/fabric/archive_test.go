@@ -321,6 +321,29 @@ func TestArchiveHasLargeSnapshotsAndEdits(t *testing.T) {
 	require.True(t, slices.Equal([]string{snapshot, "c"}, restored))
 }
 
+func TestReadsOfALargeVersionStayWithinTheMemoryOfTheGateway(t *testing.T) {
+	const editBytes, readCount = 4 << 20, 12
+	c := newArchivingCluster(t, longRetention)
+	c.appendEdits(0, 1, strings.Repeat("a", editBytes), "b")
+	c.writeSnapshot(2, "")
+	c.RunFor(time.Minute)
+	gateway := c.getSiteNodes(2)[0]
+	gateway.Environment().Admission.SetMemory(4*editBytes, 0)
+	for range 2 { // The second round needs the memory that the first has released.
+		counts := map[wire.ErrorCode]int{}
+		gateway.Do(func() {
+			for range readCount {
+				request := &wire.Request{Operation: &wire.Request_HistoryRead{HistoryRead: &wire.HistoryRead{AtSeq: new(uint64(1))}}}
+				getFabric(gateway).Service().Submit(documentID, request, func(response *wire.Response) { counts[response.Error.GetCode()]++ })
+			}
+		})
+		c.RunFor(time.Minute)
+		servedCount := counts[wire.ErrorCode_ERROR_CODE_UNSPECIFIED]
+		require.True(t, servedCount >= 2 && servedCount <= 4, "%v", counts)
+		require.Equal(t, readCount-servedCount, counts[wire.ErrorCode_ERROR_CODE_OVERLOADED])
+	}
+}
+
 func TestExpiryKeepsEveryStateWithinTheRetention(t *testing.T) {
 	const retention = 4 * time.Minute
 	c := newArchivingCluster(t, retention)
