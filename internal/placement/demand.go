@@ -255,7 +255,7 @@ func (d *demand) supersedeSessions(e *entry, active *person, now time.Duration) 
 		if p == nil || p.isShared {
 			continue
 		}
-		if !p.isSuperseded && !d.mayBeStale(e, active, other, now) {
+		if p.hasSession() && !p.isSuperseded && !d.mayBeStale(e, active, other, now) {
 			p.isSuperseded, hasChanged = true, true
 		}
 		if p.hasTyped && e.hasTyped && e.typedAt.real-p.activeAt.real < alternationMemory && other.startedAt.real < e.startedAt.real {

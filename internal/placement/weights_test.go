@@ -155,6 +155,17 @@ func TestOutageDelaysOnlyASessionThatMayBeStale(t *testing.T) {
 	}
 }
 
+func TestPersonWhoReturnsFromANeighbourHasWeightBeforeTyping(t *testing.T) {
+	l := newTravelTimeline()
+	l.outageDeadline = l.now + outagePeriod
+	l.reportPeople("home")
+	l.reportPeople("neighbour", 1)
+	l.typeEdits("neighbour", 1, 5, time.Second)
+	l.reportPeople("neighbour")
+	l.reportPeople("home", 1)
+	require.Equal(t, []float64{1, 0}, l.getWeights())
+}
+
 func TestEditSupersedesASessionThatReturnsAfterALinkFailure(t *testing.T) {
 	l := newTravelTimeline()
 	l.reportPeople("abroad", 1)

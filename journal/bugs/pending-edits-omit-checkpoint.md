@@ -12,4 +12,7 @@ checkpoint's edit was missing. 6312968 stored both.
 **Still open.** Such a program gets that error, where 6312968 continued. A build that returned the `client_seq` 1 instead applied the checkpoint's edit twice if an earlier
 session had sent it. Continuing the old client ID brings back the false acks that the new one prevents, and the signature cannot name two authors.
 
+Three ways to name the other authors were considered, and none was built. A table in the `Client` would pass the test, but not help a program that stores the result and exits, which is what `PendingEdits` is for.
+A new client ID that contains its predecessors grows with each resume, so the refusal would return at the limit of an ID. An envelope in the first edit would corrupt a program that also shows or applies those bytes.
+
 **Tests.** `client/pending_edits_test.go`, where `TestPendingEditsContinueASessionWhoseCheckpointIsUnsaved` is expected to fail.

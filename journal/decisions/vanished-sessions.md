@@ -28,3 +28,8 @@ published an [impairment](impairments.md), and their documents wait at its neigh
 
 - **A flag for new sessions in a site's report.** It would tell a stale session exactly, but changes the messages between nodes for a rare case.
 - **Sharing the weight whenever a superseded session types.** A look at the document on a phone would then stop the laptop from ever being superseded again.
+
+## A mistake
+
+The first version also superseded a session that had already ended. A person who came back to that site then had no weight until the next edit, and a document whose other editors were on another
+continent went there after each failover. `faults/flapping-links.toml` on real nodes showed it, with up to 7 moves for one document. Only a session that exists is superseded now.
