@@ -28,6 +28,7 @@ func (m *model) emitEarlyTokenSteps(s *state, subject int, peers nodeSet) {
 		next := m.beginStep(s)
 		n := &next.nodes[subject]
 		n.token, n.tokenHolders, n.unsynced = offer.token, offer.holders, unsyncedFences{}
+		n.stoppedBoot = n.knownBoots[subject]
 		m.restartNode(next, subject)
 		n.copyStoppedDisk()
 		m.endStep(step{format: "%n halts, stores the token that it gave to %s and restarts", node: subject, set: offer.holders})

@@ -41,7 +41,7 @@ func parseScope(text string) (bounds scope) {
 	limits := map[string]*uint8{
 		"nodes": &nodeCount, "surveys": &surveyLimit, "terms": &bounds.termLimit, "edits": &bounds.editLimit,
 		"rollbacks": &bounds.rollbackLimit, "removals": &bounds.removalLimit, "stops": &bounds.stopLimit, "clones": &bounds.cloneLimit,
-		"quarantines": &bounds.quarantineLimit,
+		"quarantines": &bounds.quarantineLimit, "boots": &bounds.bootLimit,
 	}
 	for _, field := range fields[1:] {
 		name, value, _ := strings.Cut(field, "=")
@@ -233,5 +233,5 @@ func listExperiments() (experiments []experiment) {
 		return []experiment{*custom}
 	}
 	return slices.Concat(experiments, listProcessExperiments(), listQuarantineExperiments(), listRestartExperiments(), listFingerprintExperiments(),
-		listAdoptionExperiments())
+		listAdoptionExperiments(), listLastBootExperiments())
 }

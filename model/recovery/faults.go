@@ -12,6 +12,7 @@ func (m *model) restartMember(s *state, subject int) {
 	n := &s.nodes[subject]
 	n.loseUnsyncedFences()
 	m.assignGeneration(s, subject)
+	m.startBoot(s, subject)
 	n.memory, n.isUnconfirmed = memory{hasClosed: n.hasClosed && m.resumesInLaterBoot}, m.usesWitnesses
 	if n.token == 0 {
 		n.minimum = noEntry // The next survey replaces it.
@@ -55,7 +56,7 @@ func (m *model) performCleanStop(s *state, subject int, holders nodeSet) {
 	m.exchangeFences(s, subject, holders)
 	n.token, n.tokenHolders, n.unsynced = 0, 0, unsyncedFences{}
 	if m.usesTokens && mayUseToken {
-		n.token, n.tokenHolders = s.stopCount, holders
+		n.token, n.tokenHolders, n.stoppedBoot = s.stopCount, holders, n.knownBoots[subject]
 	}
 	m.restartNode(s, subject)
 	for holder := range holders.iterateNodes {
@@ -79,12 +80,16 @@ func (m *model) emitCleanStops(s *state, subject int) {
 		m.emitEarlyTokenSteps(s, subject, peers)
 		return
 	}
-	for holders := peers; holders != 0; holders = (holders - 1) & peers {
+	// Without rule 17, a stop without a holder is a crash.
+	for holders := peers; holders != 0 || m.bootLimit > 0; holders = (holders - 1) & peers {
 		next := m.beginStep(s)
 		m.performCleanStop(next, subject, holders)
 		if n := &next.nodes[subject]; n.token != 0 {
 			n.copyStoppedDisk()
 			m.endStep(step{format: "%n stops cleanly, leaves its token with %s and restarts", node: subject, set: holders})
+		}
+		if holders == 0 {
+			return
 		}
 	}
 }

@@ -83,6 +83,9 @@ func (m *model) checkLiveness(s *state) violation {
 			upToDate |= makeSingleton(member)
 		}
 	}
+	if upToDate == current.members && m.isBlockedAfterFullStop(s, voters) {
+		return blockedAfterFullStop
+	}
 	for failed := range voters.iterateNodes {
 		survivors := current.members &^ makeSingleton(failed)
 		if survivors&^upToDate != 0 {

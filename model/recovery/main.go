@@ -46,7 +46,7 @@ func (e *experiment) checkState(m *model, s *state) violation {
 		return ""
 	}
 	switch e.expected {
-	case "", blockedAfterHeal, blockedInRegion, blockedAfterStop:
+	case "", blockedAfterHeal, blockedInRegion, blockedAfterStop, blockedAfterFullStop:
 		if failure := m.checkLiveness(s); e.isReported(failure) {
 			return failure
 		}

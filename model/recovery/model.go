@@ -28,6 +28,11 @@ type rules struct {
 	// usesFingerprints: a replica that equals all other voters recovers without a write. The others each break one clause of that.
 	usesFingerprints, omitsTermInFingerprint, trustsEqualAnswers, resumesAfterEqualAnswers bool
 
+	// Each of these breaks one clause of rule 17, which applies in a scope that numbers the boots.
+	omitsStopRegistration, tokenOmitsRegistration, omitsBootConfirmation, resumesSmallShards, ignoresUnseenToken bool
+	trustsIntactNonHolders                                                                                       bool
+	extraUnconfirmedCount                                                                                        int
+
 	// Each of these weakens or replaces one clause of the final rules.
 	registersAfterJoint, exemptsSingleReplacement                                             bool
 	acceptsOneIntactAnswer, ignoresMinimumForIntact, alwaysReadsHomeShard                     bool
@@ -119,6 +124,8 @@ type scope struct {
 	allowsAdoption bool
 	// restoresBranches lets an old disk end in an entry that its node proposed, and that no log has any more.
 	restoresBranches bool
+	// bootLimit bounds the restarts of each node. If it is 0, they are unlimited and boots have no numbers.
+	bootLimit uint8
 }
 
 const unlimited = 255
@@ -127,12 +134,13 @@ const unlimited = 255
 type violation string
 
 const (
-	obsoleteOwner    violation = "obsolete owner"
-	revivedDocument  violation = "deleted document revived"
-	duplicateLeader  violation = "two leaders in one term"
-	blockedAfterHeal violation = "blocked after heal"
-	blockedInRegion  violation = "blocked in cut-off region"
-	blockedAfterStop violation = "blocked after planned restart"
+	obsoleteOwner        violation = "obsolete owner"
+	revivedDocument      violation = "deleted document revived"
+	duplicateLeader      violation = "two leaders in one term"
+	blockedAfterHeal     violation = "blocked after heal"
+	blockedInRegion      violation = "blocked in cut-off region"
+	blockedAfterFullStop violation = "blocked after a stop of all nodes"
+	blockedAfterStop     violation = "blocked after planned restart"
 )
 
 // step labels a transition for a trace. In format, %n is node, %s is set and %e is entry.
@@ -209,7 +217,7 @@ func (m *model) endStep(label step) {
 	m.shareClusterState(&m.next)
 	m.clearRepairedDamage(&m.next)
 	m.clearUnheldTokens(&m.next)
-	if m.isWithinFaultBound(&m.next) {
+	if m.isWithinFaultBound(&m.next) && !m.exceedsBootLimit(&m.next) {
 		m.visitSuccessor(&m.next, label, m.failure)
 	}
 }

@@ -109,6 +109,9 @@ func (m *model) queryPeer(s *state, asker, peer int) {
 	if s.presentToken(asker, peer) {
 		current.acceptors |= peerSet
 	}
+	if m.confirmsLastBoot(s, asker, peer) {
+		current.confirmers |= peerSet
+	}
 	if m.checksShardIndex && (p.isRemoved || !m.omitsShardIndexInAnswers) {
 		n.shardIndex = max(n.shardIndex, p.shardIndex)
 	}
@@ -175,6 +178,10 @@ func (m *model) canResumeByToken(s *state, asker int) bool {
 	}
 	newest := &s.entries[current.newest]
 	unconfirmed := newest.members &^ current.intact &^ makeSingleton(asker)
+	// A boot that resumed by rule 17 may have done without the only holder.
+	if !m.trustsIntactNonHolders {
+		unconfirmed |= newest.members &^ s.listTokenHolders(asker) &^ makeSingleton(asker)
+	}
 	switch {
 	case unconfirmed == 0 || m.isShard || m.trustsTokenHolders:
 		return true
@@ -182,7 +189,8 @@ func (m *model) canResumeByToken(s *state, asker int) bool {
 		return false
 	}
 	m.learnRecord(s, asker, s.homeRecord, true)
-	return s.nodes[asker].replicaID != noEntry && m.isTokenConfirmed(s, asker) && !m.mayHaveMissedMoveEnd(s, asker)
+	return s.nodes[asker].replicaID != noEntry && m.isTokenConfirmed(s, asker) && !m.mayHaveMissedMoveEnd(s, asker) &&
+		(m.tokenOmitsRegistration || m.registerStop(s, asker))
 }
 
 // mayHaveMissedMoveEnd reports whether an earlier boot of asker could have finished the move in the newest configuration
@@ -267,6 +275,10 @@ func (m *model) concludeSurvey(s *state, asker int) string {
 		}
 		return "%n resumes by its token with answers from %s"
 	}
+	if current.newest == known && m.canResumeByLastBoot(s, asker) {
+		n.markRecovered()
+		return "%n resumes by its last boot with answers from %s"
+	}
 	if current.newest != known {
 		return "%n learns a newer configuration from the home shard"
 	}
@@ -330,7 +342,7 @@ func (m *model) completeRecovery(s *state, asker int) {
 }
 
 func (n *node) markRecovered() {
-	n.isRecovered, n.token, n.tokenHolders, n.survey = true, 0, 0, survey{}
+	n.isRecovered, n.token, n.tokenHolders, n.stoppedBoot, n.survey = true, 0, 0, 0, survey{}
 }
 
 // needsSurvey includes a recovered replica behind its minimum, which a new survey may lower.
