@@ -63,6 +63,9 @@ func (d *Directory) PrepareCommand(shardKey string, requested *wire.ShardCommand
 	if isFinalized && (command.Create != nil || len(command.Updates) > 0) {
 		command.TimeMs = max(1, d.env.Clock.WallTime().UnixMilli())
 	}
+	if isFinalized {
+		command.Stop = requested.Stop
+	}
 	// After a complete revival, clients may have seen an ID free, so only its deletion may still be claimed.
 	if revival := d.findRevival(shardKey); revival != nil && !IsRevivalIncomplete(revival) {
 		command.Updates = nil

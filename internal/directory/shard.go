@@ -20,6 +20,8 @@ const (
 	// reregisteredPrefix marks the keys whose registration came from an update instead of a creation.
 	// Only applyLegacyUpdate uses the value.
 	reregisteredPrefix = "u"
+	// stopPrefix and a node's name hold its last wire.StopRegistration.
+	stopPrefix = "b"
 	// summaries.go describes these.
 	summaryPrefix, changePrefix, segmentChangePrefix = "s", "c", "t"
 )
@@ -183,7 +185,7 @@ func (s *Shard) NotifyApplied() {
 		s.proposals[0], s.proposals = nil, s.proposals[1:]
 		s.proposedCount--
 		s.appliedCount--
-		applied.reply(&wire.Response{Registered: applied.registered})
+		applied.reply(&wire.Response{Registered: applied.registered, IsStopRegistered: s.isStopRegistered(applied.command.Stop)})
 	}
 }
 
@@ -194,6 +196,9 @@ func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Recor
 		} else {
 			s.applyLegacyUpdate(update)
 		}
+	}
+	if command.Stop != nil {
+		s.applyStop(command.Stop)
 	}
 	if group := command.Abort; group != nil {
 		registered = s.FindRecord(group.Key)

@@ -65,6 +65,9 @@ func (r *Recovery) answerQuery(from *link.Peer, query *wire.Query, stopToken uin
 	report := r.engine.AnswerQuery(from, query)
 	report.ShardIndex = r.shardIndexes.getEntry(query.Key)
 	report.AcceptsToken = r.heldTokens.acceptsToken(from, stopToken)
+	if stopToken != 0 {
+		report.AskerPreviousBootId = from.GetPreviousBootID()
+	}
 	// An unregistered replica is present too, but not in the catalog.
 	if report.Status == wire.ReplicaStatus_REPLICA_STATUS_PRESENT && !report.Intact &&
 		r.engine.Catalog().FindState(query.Key).GetRecord().GetConfiguration().GetGroupId() == query.GroupId {

@@ -20,6 +20,9 @@ var cleanStopKey = disk.TableNode.Key("clean-stop")
 // passes the resulting record to WriteCleanStop.
 func (r *Recovery) DistributeStopToken(done func(*wire.CleanStop)) {
 	stop := &wire.CleanStop{BootId: r.env.BootID, Token: r.env.NewID()}
+	if r.env.ClusterVersion.IsFinalized() {
+		stop.StartCount = r.links.GetStartCount()
+	}
 	request := &wire.Message{Body: &wire.Message_StopToken{StopToken: &wire.StopToken{Token: stop.Token}}}
 	peers := slices.DeleteFunc(slices.Clone(r.links.Peers()), func(peer *link.Peer) bool {
 		return peer.IsSelf() || r.engine.Catalog().CountShared(peer) == 0
@@ -67,10 +70,8 @@ func (l *lastStop) takeFromDisk(store *host.Disk, done func()) {
 	store.AfterSync(finish)
 }
 
-func (l *lastStop) isHolder(member *wire.Member) bool { return l.holdsToken(member.Node) }
-
-func (l *lastStop) holdsToken(node *wire.Node) bool {
-	_, found := slices.BinarySearch(l.record.Holders, node.Name)
+func (l *lastStop) isHolder(member *wire.Member) bool {
+	_, found := slices.BinarySearch(l.record.Holders, member.Node.Name)
 	return found
 }
 
@@ -95,25 +96,25 @@ func (l *lastStop) isConfirmed(state *wire.ReplicaState, newest *wire.Configurat
 	return location.HasQuorum(stored, isCounted) && location.HasQuorum(newest, isCounted)
 }
 
-// tokenVerdict says what a replica still needs in order to resume by its token.
-type tokenVerdict uint8
+// resumeVerdict says what a replica still needs in order to resume after a clean stop, from most to least.
+type resumeVerdict uint8
 
 const (
-	tokenInsufficient tokenVerdict = iota
-	tokenNeedsHomeRead
-	tokenSufficient
+	resumeRefused resumeVerdict = iota
+	resumeNeedsHomeShard
+	resumeAllowed
 )
 
 // evaluateToken is rule 7. The holders alone prove nothing while a member is silent, because they may be removed
 // or superseded processes that still run. A later boot can then have replaced them with the help of that member.
-func (l *lastStop) evaluateToken(key string, state *wire.ReplicaState, newest *wire.Configuration, answers round) tokenVerdict {
+func (l *lastStop) evaluateToken(key string, state *wire.ReplicaState, newest *wire.Configuration, answers round) resumeVerdict {
 	if !l.isConfirmed(state, newest, answers) {
-		return tokenInsufficient
+		return resumeRefused
 	}
 	// A later boot of a home shard's replica accepts lost voters in one failure domain only (rule 5), so it has queried one
 	// of two holders. A single holder and the old disk are a majority of three voters, which is beyond the fault model.
 	if location.IsShardKey(key) {
-		return tokenSufficient
+		return resumeAllowed
 	}
 	var hasUnconfirmedMember, hasUnconfirmedOldVoter, hasUnawareJoiner bool
 	for _, member := range newest.Members {
@@ -123,39 +124,57 @@ func (l *lastStop) evaluateToken(key string, state *wire.ReplicaState, newest *w
 		isJoining := member.Role == wire.Role_ROLE_LEARNER || member.Role == wire.Role_ROLE_INCOMING
 		isStored := member.ReplicaId < state.Record.Configuration.NextReplicaId
 		hasUnawareJoiner = hasUnawareJoiner || isJoining && (!isStored || !l.isHolder(member))
-		if answers.findReport(member.ReplicaId).GetIntact() {
-			continue
-		}
-		hasUnconfirmedMember = true
-		hasUnconfirmedOldVoter = hasUnconfirmedOldVoter || location.IsVoter(member) && !isJoining
+		isIntact := answers.findReport(member.ReplicaId).GetIntact()
+		// An earlier boot may have resumed by rule 13 without the only holder.
+		hasUnconfirmedMember = hasUnconfirmedMember || !isIntact || !l.isHolder(member)
+		hasUnconfirmedOldVoter = hasUnconfirmedOldVoter || !isIntact && location.IsVoter(member) && !isJoining
 	}
 	switch {
 	case !hasUnconfirmedMember:
-		return tokenSufficient
+		return resumeAllowed
 	case hasUnconfirmedOldVoter && hasUnawareJoiner:
 		// The home shard knows that a move has begun, but need not know that a later boot has finished it.
 		// That boot would have queried every learner in the stored configuration.
-		return tokenInsufficient
+		return resumeRefused
 	default:
-		return tokenNeedsHomeRead
+		return resumeNeedsHomeShard
 	}
 }
 
-// resumeByToken ends the recovery of a replica that was intact at a clean stop, as soon as the answers
+// resumeAfterCleanStop ends the recovery of a replica that was intact at a clean stop, as soon as the answers
 // allow it. The survey then continues as a comparison.
-func (s *survey) resumeByToken(required round) {
+func (s *survey) resumeAfterCleanStop(required round) {
 	stop := &s.lastStop
 	if stop.record == nil || s.state.RecoveredBootId != stop.record.BootId || !s.engine.HasReachedMinimum(s.key, s.state) {
 		return
 	}
 	s.queryMembers(s.state.Record.Configuration)
-	switch verdict := stop.evaluateToken(s.key, s.state, s.newest.Configuration, s.round); {
-	case verdict == tokenSufficient, verdict == tokenNeedsHomeRead && s.phase == phaseHomeRead:
+	verdict := stop.evaluateToken(s.key, s.state, s.newest.Configuration, s.round)
+	if verdict == resumeRefused {
+		verdict = s.evaluateLastBoot(required)
+	}
+	if verdict == resumeNeedsHomeShard {
+		verdict = s.consultHomeShard(required)
+	}
+	if verdict == resumeAllowed {
 		s.forgetRecovery(s.key)
 		s.engine.ResumeReplica(s.key, s.state)
-	case verdict == tokenNeedsHomeRead && s.phase == phaseQuerying && slices.ContainsFunc(required, (*answer).isMissing):
-		// The read does not wait for the missing answers, because a query to a machine that is down takes seconds to fail.
+	}
+}
+
+// consultHomeShard registers the stop at the home shard and then reads it, and allows the resumption after both. Neither
+// waits for the missing answers, because a query to a machine that is down takes seconds to fail.
+func (s *survey) consultHomeShard(required round) resumeVerdict {
+	switch registration := s.getRegistration(s.key); {
+	case registration.status == registrationAccepted && s.phase == phaseHomeRead:
+		return resumeAllowed
+	case registration.status == registrationRefused || s.phase != phaseQuerying || !slices.ContainsFunc(required, (*answer).isMissing):
+	case registration.status == registrationAccepted:
 		s.recordBlockReason(blockReason{cause: causeHomeShard})
 		s.readHomeShard()
+	default:
+		s.recordBlockReason(blockReason{cause: causeHomeShard})
+		s.registerStop(registration)
 	}
+	return resumeNeedsHomeShard
 }

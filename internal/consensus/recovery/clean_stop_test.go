@@ -61,17 +61,17 @@ func TestTokenVerdict(t *testing.T) {
 		key, members string
 		// storedCount is the number of members that the replica's own configuration has.
 		storedCount int
-		expected    tokenVerdict
+		expected    resumeVerdict
 	}{
-		"all members are intact":                  {document, "VVV", 3, tokenSufficient},
-		"a voter is silent":                       {document, "VVv", 3, tokenNeedsHomeRead},
-		"a retired voter is silent":               {document, "VVVr", 4, tokenNeedsHomeRead},
-		"an incoming voter is silent":             {document, "VVOi", 4, tokenNeedsHomeRead},
-		"a silent voter and a learner that holds": {document, "VVvL", 4, tokenNeedsHomeRead},
-		"a silent voter and an unknown learner":   {document, "VVvL", 3, tokenInsufficient},
-		"a silent voter and a silent learner":     {document, "VVvl", 4, tokenInsufficient},
-		"two silent voters of a home shard":       {shard, "VVVvv", 5, tokenSufficient},
-		"three silent voters of a home shard":     {shard, "VVvvv", 5, tokenInsufficient},
+		"all members are intact":                  {document, "VVV", 3, resumeAllowed},
+		"a voter is silent":                       {document, "VVv", 3, resumeNeedsHomeShard},
+		"a retired voter is silent":               {document, "VVVr", 4, resumeNeedsHomeShard},
+		"an incoming voter is silent":             {document, "VVOi", 4, resumeNeedsHomeShard},
+		"a silent voter and a learner that holds": {document, "VVvL", 4, resumeNeedsHomeShard},
+		"a silent voter and an unknown learner":   {document, "VVvL", 3, resumeRefused},
+		"a silent voter and a silent learner":     {document, "VVvl", 4, resumeRefused},
+		"two silent voters of a home shard":       {shard, "VVVvv", 5, resumeAllowed},
+		"three silent voters of a home shard":     {shard, "VVvvv", 5, resumeRefused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const nodeNames = "ABCDEF"
@@ -89,5 +89,44 @@ func TestTokenVerdict(t *testing.T) {
 			state := &wire.ReplicaState{ReplicaId: 1, Record: &wire.Record{Configuration: stored}}
 			require.Equal(t, c.expected, stop.evaluateToken(c.key, state, newest, answers))
 		})
+	}
+}
+
+func TestTokenNeedsTheHomeShardIfAnIntactMemberIsNoHolder(t *testing.T) {
+	configuration, stop := newConfiguration("ABC"), lastStop{record: &wire.CleanStop{Holders: []string{"B"}}}
+	answers := round{
+		{member: configuration.Members[1], report: &wire.Report{AcceptsToken: true, Intact: true}},
+		{member: configuration.Members[2], report: &wire.Report{Intact: true}},
+	}
+	state := &wire.ReplicaState{ReplicaId: 1, Record: &wire.Record{Configuration: configuration}}
+	require.Equal(t, resumeNeedsHomeShard, stop.evaluateToken(location.DocumentKey("notes"), state, configuration, answers))
+}
+
+// Node A has stopped in boot 7. Each other node confirms that (c), has seen a later boot (b), is lost (l), has logged a
+// configuration (p) or is silent (-).
+func TestLastBootVerdict(t *testing.T) {
+	document, shard := location.DocumentKey("notes"), location.ShardKey(0)
+	reports := map[byte]*wire.Report{
+		'c': {AskerPreviousBootId: 7}, 'b': {AskerPreviousBootId: 8}, 'p': {AskerPreviousBootId: 7, Pending: []*wire.Configuration{{}}},
+		'l': {AskerPreviousBootId: 7, Status: wire.ReplicaStatus_REPLICA_STATUS_LOST},
+	}
+	for _, c := range []struct {
+		key, answers, holders string
+		expected              resumeVerdict
+	}{
+		{document, "c-", "", resumeNeedsHomeShard}, {document, "ccc-", "BCDE", resumeNeedsHomeShard},
+		{document, "b-", "", resumeRefused}, {document, "l-", "", resumeRefused}, {document, "p-", "", resumeRefused},
+		{document, "cc--", "", resumeRefused}, {document, "-", "", resumeRefused},
+		{shard, "ccc-", "", resumeAllowed}, {shard, "ccc-", "E", resumeAllowed}, {shard, "ccc-", "BCE", resumeAllowed},
+		{shard, "ccc-", "BE", resumeRefused}, {shard, "ccb-", "", resumeRefused}, {shard, "c-", "", resumeRefused},
+	} {
+		configuration := newConfiguration("ABCDE"[:1+len(c.answers)])
+		var answers round
+		for index, member := range configuration.Members[1:] {
+			answers = append(answers, &answer{member: member, report: reports[c.answers[index]]})
+		}
+		stop := lastStop{record: &wire.CleanStop{BootId: 7, StartCount: 1, Holders: strings.Split(c.holders, "")}}
+		state := &wire.ReplicaState{ReplicaId: 1, Record: &wire.Record{Configuration: configuration}}
+		require.Equal(t, c.expected, stop.evaluateLastBoot(c.key, state, answers), "%+v", c)
 	}
 }

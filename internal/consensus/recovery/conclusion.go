@@ -47,7 +47,7 @@ func (s *survey) concludeRecovery(answers round) {
 	newest, isShard := s.newest.Configuration, location.IsShardKey(s.key)
 	voters := answers.selectVoters(newest)
 	// Each half of a configuration has at most one voter in a failure domain, so the others know what that one did.
-	isShardInDoubt := isShard && (voters.countLostDomains() > 1 || s.shardIndexes.isSuperseded(s.key, newest) || s.isBelowInheritedShard(answers))
+	isShardInDoubt := isShard && (voters.countLostDomains() > 1 || s.isShardSuperseded(answers))
 	// Intact voters may belong to a history that has a void disk's replica ID but not its log.
 	needsHomeRead := isShardInDoubt || !isShard && (!voters.isIntact() || s.handler.IsVoid(s.key))
 	switch {
@@ -67,6 +67,11 @@ func (s *survey) concludeRecovery(answers round) {
 		s.completeRecovery(voters)
 		s.reconcileReplicas(answers)
 	}
+}
+
+// isShardSuperseded reports whether the cluster state knows of a later configuration of a home shard than the survey does (rules 5 and 11).
+func (s *survey) isShardSuperseded(answers round) bool {
+	return s.shardIndexes.isSuperseded(s.key, s.newest.Configuration) || s.isBelowInheritedShard(answers)
 }
 
 // readHomeShard continues the survey with the registered record, or ends it if the read fails.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -123,14 +124,12 @@ func (p *pass) getPlan(key planKey) *plan {
 	}
 	added := &plan{planKey: key, needsSurvey: !p.hasFingerprints}
 	for index, peer := range key.placement.Peers {
-		switch node := key.placement.Nodes[index]; {
+		switch {
 		case peer.IsSelf():
-		case p.membership.IsLost(node):
+		case p.membership.IsLost(key.placement.Nodes[index]):
 			added.needsSurvey = true
 		case key.isRecovering || p.current.peers[peer]:
 			added.exchanges = append(added.exchanges, p.getExchange(peer))
-			// A member that was down at the stop probably still is, and only a survey does without it (rule 7).
-			added.needsSurvey = added.needsSurvey || key.isRecovering && p.lastStop.record != nil && !p.lastStop.holdsToken(node)
 		}
 	}
 	p.plans[key] = added
@@ -154,7 +153,8 @@ func (p *pass) addOutcome(asked *candidate, result outcome) {
 	}
 	p.undecidedCount--
 	switch {
-	case asked.outcome == outcomeDifferent:
+	// After a clean stop, a survey may do without the silent peer (rules 7 and 13).
+	case asked.outcome == outcomeDifferent, asked.outcome == outcomeUnanswered && asked.plan.isRecovering && p.lastStop.record != nil:
 		p.queued = append(p.queued, asked.key)
 	case asked.outcome == outcomeUnanswered || asked.plan.failFencedExchanges():
 		p.postponeCandidate(asked)
@@ -187,8 +187,18 @@ func (p *pass) postponeCandidate(asked *candidate) {
 
 // recoverCandidate follows the last step of rule 12, and reports false if the replica needs a survey after all.
 func (r *Recovery) recoverCandidate(asked *candidate) bool {
-	if r.senders[asked.key] != nil || !r.engine.Catalog().MarkRecoveredByFingerprint(asked.Fingerprint) {
+	if r.senders[asked.key] != nil {
 		return false
+	}
+	if !r.engine.Catalog().MarkRecoveredByFingerprint(asked.Fingerprint) {
+		// A request or a campaign has loaded the replica since. Its own survey would find the vote in the new term spent.
+		state := r.engine.Catalog().FindState(asked.key)
+		if state == nil || !asked.Describes(asked.key, state) {
+			return false
+		}
+		if r.engine.Catalog().IsRecovering(state) {
+			r.engine.CompleteRecovery(asked.key, state, state.Term, raft.Position{Term: state.CheckpointTerm, Index: state.CheckpointIndex})
+		}
 	}
 	r.forgetRecovery(asked.key)
 	return true

@@ -38,6 +38,8 @@ type Handler interface {
 	ReadHomeShard(key string, done func(*wire.Record, *wire.Error))
 	// ReadHomeShardBatch is ReadHomeShard for documents of one home shard, as wire.ShardBatchRead describes.
 	ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([]*wire.KeyedRecord, *wire.Error))
+	// RegisterStop passes done whether this boot may use stop for the documents of the home shard with shardKey.
+	RegisterStop(shardKey string, stop *wire.CleanStop, done func(isRegistered bool, failure *wire.Error))
 	// DescribeDelay returns why this node's requests for key get no answer, or nil if that is unknown.
 	DescribeDelay(key string) *wire.Error
 	// DescribeUpgradeDelay returns what a survey of key has to wait for (rule 11), or "" if it may start.
@@ -68,6 +70,8 @@ type Recovery struct {
 	// running is the pass of the sweep, or nil between passes.
 	running *pass
 
+	// registrations is keyed by the index of a home shard.
+	registrations map[int]*stopRegistration
 	// surveys holds the running surveys that may complete a recovery.
 	surveys map[string]*survey
 	// detachedCount is the number of surveys that wait for a home shard without a slot of the sweep.
@@ -95,7 +99,7 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 		env: env, links: links, membership: cluster, engine: engine, handler: handler, retryDelay: minRetryDelay,
 		homeReader: newHomeReader(env.Clock, handler), shardIndexes: shardIndexes{cluster}, heldTokens: heldTokens{},
 		surveys: map[string]*survey{}, demanded: map[string]bool{}, confirming: map[string]bool{}, senders: map[string]*wire.Member{},
-		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(),
+		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(), registrations: map[int]*stopRegistration{},
 	}
 	r.blockReasons, r.cutLinks, r.homeChecks = newBlockReasons(), newCutLinks(env.Clock, links, engine), newHomeChecks(r)
 	r.passTimer = env.Clock.NewTimer(func() {

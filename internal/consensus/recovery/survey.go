@@ -98,7 +98,7 @@ func (s *survey) advanceSurvey() {
 	required := s.queryMembers(s.newest.Configuration)
 	if s.isFull() {
 		s.querySender()
-		s.resumeByToken(required)
+		s.resumeAfterCleanStop(required)
 	}
 	switch {
 	case s.round.isAwaited() || s.phase == phaseReadingHome:

@@ -415,7 +415,10 @@ type CleanStop struct {
 	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Token  uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
 	// Sorted names of the nodes that acknowledged the token.
-	Holders       []string `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders []string `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The start counter of the boot, or 0 before cluster version 5. If it is set, the next boot registers the stop at a
+	// document's home shard before it resumes that document without a member.
+	StartCount    uint64 `protobuf:"varint,4,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +472,13 @@ func (x *CleanStop) GetHolders() []string {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *CleanStop) GetStartCount() uint64 {
+	if x != nil {
+		return x.StartCount
+	}
+	return 0
 }
 
 // DocumentCommand is the data of a split's log entry. Its edits are already validated and ordered.
@@ -2090,11 +2100,13 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\rRecoveryMarks\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x06R\tpositions\x12\x16\n" +
-	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"T\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"u\n" +
 	"\tCleanStop\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"\xf6\a\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\x12\x1f\n" +
+	"\vstart_count\x18\x04 \x01(\x04R\n" +
+	"startCount\"\xf6\a\n" +
 	"\x0fDocumentCommand\x12!\n" +
 	"\fprevious_seq\x18\x01 \x01(\x04R\vpreviousSeq\x12*\n" +
 	"\x05edits\x18\x02 \x03(\v2\x14.bivane.wire.v1.EditR\x05edits\x124\n" +

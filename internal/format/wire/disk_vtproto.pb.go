@@ -125,6 +125,7 @@ func (m *CleanStop) CloneVT() *CleanStop {
 	r := new(CleanStop)
 	r.BootId = m.BootId
 	r.Token = m.Token
+	r.StartCount = m.StartCount
 	if rhs := m.Holders; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1009,6 +1010,11 @@ func (m *CleanStop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Holders) > 0 {
 		for iNdEx := len(m.Holders) - 1; iNdEx >= 0; iNdEx-- {
@@ -2807,6 +2813,9 @@ func (m *CleanStop) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.StartCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4338,6 +4347,25 @@ func (m *CleanStop) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Holders = append(m.Holders, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartCount", wireType)
+			}
+			m.StartCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

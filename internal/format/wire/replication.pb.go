@@ -1233,6 +1233,8 @@ type Report struct {
 	Intact bool `protobuf:"varint,8,opt,name=intact,proto3" json:"intact,omitempty"`
 	// The sender holds the batch's stop token, and has seen no other boot of the asker since that stop.
 	AcceptsToken bool `protobuf:"varint,10,opt,name=accepts_token,json=acceptsToken,proto3" json:"accepts_token,omitempty"`
+	// If the batch has a stop token: the newest boot of the asker that the sender knew before the current one, or 0.
+	AskerPreviousBootId uint64 `protobuf:"fixed64,200,opt,name=asker_previous_boot_id,json=askerPreviousBootId,proto3" json:"asker_previous_boot_id,omitempty"`
 	// The replica is lost because its data is damaged. A survey treats that like a change of boot.
 	Quarantined bool `protobuf:"varint,16,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// For a home shard: its index in the sender's cluster state, whatever the status.
@@ -1332,6 +1334,13 @@ func (x *Report) GetAcceptsToken() bool {
 		return x.AcceptsToken
 	}
 	return false
+}
+
+func (x *Report) GetAskerPreviousBootId() uint64 {
+	if x != nil {
+		return x.AskerPreviousBootId
+	}
+	return 0
 }
 
 func (x *Report) GetQuarantined() bool {
@@ -1494,7 +1503,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\"\n" +
 	"\rhas_caught_up\x18\x03 \x01(\bR\vhasCaughtUp\"(\n" +
 	"\x10UnreachablePeers\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xb0\x03\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xe6\x03\n" +
 	"\x06Report\x125\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1d.bivane.wire.v1.ReplicaStatusR\x06status\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1506,7 +1515,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\aleading\x18\a \x01(\bR\aleading\x12\x16\n" +
 	"\x06intact\x18\b \x01(\bR\x06intact\x12#\n" +
 	"\raccepts_token\x18\n" +
-	" \x01(\bR\facceptsToken\x12 \n" +
+	" \x01(\bR\facceptsToken\x124\n" +
+	"\x16asker_previous_boot_id\x18\xc8\x01 \x01(\x06R\x13askerPreviousBootId\x12 \n" +
 	"\vquarantined\x18\x10 \x01(\bR\vquarantined\x12=\n" +
 	"\vshard_index\x18\x0f \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\n" +
 	"shardIndex\"|\n" +

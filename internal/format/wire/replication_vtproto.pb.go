@@ -366,6 +366,7 @@ func (m *Report) CloneVT() *Report {
 	r.Leading = m.Leading
 	r.Intact = m.Intact
 	r.AcceptsToken = m.AcceptsToken
+	r.AskerPreviousBootId = m.AskerPreviousBootId
 	r.Quarantined = m.Quarantined
 	r.ShardIndex = m.ShardIndex.CloneVT()
 	if rhs := m.Pending; rhs != nil {
@@ -1341,6 +1342,14 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AskerPreviousBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AskerPreviousBootId))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.Quarantined {
 		i--
 		if m.Quarantined {
@@ -1890,6 +1899,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Quarantined {
 		n += 3
+	}
+	if m.AskerPreviousBootId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4271,6 +4283,16 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Quarantined = bool(v != 0)
+		case 200:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskerPreviousBootId", wireType)
+			}
+			m.AskerPreviousBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AskerPreviousBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

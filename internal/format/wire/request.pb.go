@@ -2335,7 +2335,9 @@ type ShardCommand struct {
 	// Each replaces an older one of its history.
 	Summaries []*Summary `protobuf:"bytes,18,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	// Set by the owner: the command has only updates, and each replaces the record that the log before it registers.
-	IsVerified    bool `protobuf:"varint,240,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	IsVerified bool `protobuf:"varint,240,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	// From cluster version 5 on. It replaces the registration of an earlier stop of its node.
+	Stop          *StopRegistration `protobuf:"bytes,200,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2433,6 +2435,75 @@ func (x *ShardCommand) GetIsVerified() bool {
 	return false
 }
 
+func (x *ShardCommand) GetStop() *StopRegistration {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+// StopRegistration names the one boot that may use a clean stop.
+type StopRegistration struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// The start counter of the boot that stopped.
+	StartCount      uint64 `protobuf:"varint,2,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	SuccessorBootId uint64 `protobuf:"fixed64,3,opt,name=successor_boot_id,json=successorBootId,proto3" json:"successor_boot_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StopRegistration) Reset() {
+	*x = StopRegistration{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopRegistration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopRegistration) ProtoMessage() {}
+
+func (x *StopRegistration) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopRegistration.ProtoReflect.Descriptor instead.
+func (*StopRegistration) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *StopRegistration) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *StopRegistration) GetStartCount() uint64 {
+	if x != nil {
+		return x.StartCount
+	}
+	return 0
+}
+
+func (x *StopRegistration) GetSuccessorBootId() uint64 {
+	if x != nil {
+		return x.SuccessorBootId
+	}
+	return 0
+}
+
 // VerifiedShardCommand reads a ShardCommand without decoding its records.
 type VerifiedShardCommand struct {
 	state         protoimpl.MessageState         `protogen:"open.v1"`
@@ -2444,7 +2515,7 @@ type VerifiedShardCommand struct {
 
 func (x *VerifiedShardCommand) Reset() {
 	*x = VerifiedShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2527,7 @@ func (x *VerifiedShardCommand) String() string {
 func (*VerifiedShardCommand) ProtoMessage() {}
 
 func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2540,7 @@ func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VerifiedShardCommand) GetUpdates() []*VerifiedShardCommand_Update {
@@ -2496,7 +2567,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2579,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2592,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -2543,7 +2614,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2626,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2639,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -2594,7 +2665,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2677,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2690,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -2674,7 +2745,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2757,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2770,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -2722,7 +2793,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2805,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2818,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -2788,7 +2859,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2871,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2884,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -2853,7 +2924,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2936,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2949,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -2951,7 +3022,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3034,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3047,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -3047,7 +3118,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3130,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3143,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -3174,6 +3245,8 @@ type Response struct {
 	// For Backup, with the last windows.
 	ParkedUpdates []*ParkedUpdate `protobuf:"bytes,71,rep,name=parked_updates,json=parkedUpdates,proto3" json:"parked_updates,omitempty"`
 	SummaryPage   *SummaryPage    `protobuf:"bytes,380,opt,name=summary_page,json=summaryPage,proto3" json:"summary_page,omitempty"`
+	// For a ShardCommand with a stop: it names the boot that the shard has registered.
+	IsStopRegistered bool `protobuf:"varint,200,opt,name=is_stop_registered,json=isStopRegistered,proto3" json:"is_stop_registered,omitempty"`
 	// For HistoryRead: the owner's answer, and then the gateway's unless that has a page.
 	HistoryHead   *HistoryHead `protobuf:"bytes,340,opt,name=history_head,json=historyHead,proto3" json:"history_head,omitempty"`
 	Versions      []*Version   `protobuf:"bytes,341,rep,name=versions,proto3" json:"versions,omitempty"`
@@ -3184,7 +3257,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3269,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3282,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Response) GetError() *Error {
@@ -3415,6 +3488,13 @@ func (x *Response) GetSummaryPage() *SummaryPage {
 	return nil
 }
 
+func (x *Response) GetIsStopRegistered() bool {
+	if x != nil {
+		return x.IsStopRegistered
+	}
+	return false
+}
+
 func (x *Response) GetHistoryHead() *HistoryHead {
 	if x != nil {
 		return x.HistoryHead
@@ -3452,7 +3532,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3544,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3557,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -3538,7 +3618,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3630,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3643,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -3619,7 +3699,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3711,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3724,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -3691,7 +3771,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +3783,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +3796,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -3822,7 +3902,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +3914,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +3927,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -3921,7 +4001,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4013,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4026,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -4051,7 +4131,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4143,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4156,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -4155,7 +4235,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4247,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4260,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -4236,7 +4316,7 @@ type VerifiedShardCommand_Update struct {
 
 func (x *VerifiedShardCommand_Update) Reset() {
 	*x = VerifiedShardCommand_Update{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4248,7 +4328,7 @@ func (x *VerifiedShardCommand_Update) String() string {
 func (*VerifiedShardCommand_Update) ProtoMessage() {}
 
 func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,7 +4341,7 @@ func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand_Update.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand_Update) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23, 0}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *VerifiedShardCommand_Update) GetKey() string {
@@ -4465,7 +4545,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bRelocate\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x126\n" +
-	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\x9d\x03\n" +
+	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xd4\x03\n" +
 	"\fShardCommand\x123\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06create\x121\n" +
 	"\x05abort\x18\x02 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x05abort\x125\n" +
@@ -4476,7 +4556,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\atime_ms\x18\x11 \x01(\x03R\x06timeMs\x125\n" +
 	"\tsummaries\x18\x12 \x03(\v2\x17.bivane.wire.v1.SummaryR\tsummaries\x12 \n" +
 	"\vis_verified\x18\xf0\x01 \x01(\bR\n" +
-	"isVerified\"\xb3\x01\n" +
+	"isVerified\x125\n" +
+	"\x04stop\x18\xc8\x01 \x01(\v2 .bivane.wire.v1.StopRegistrationR\x04stop\"|\n" +
+	"\x10StopRegistration\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x1f\n" +
+	"\vstart_count\x18\x02 \x01(\x04R\n" +
+	"startCount\x12*\n" +
+	"\x11successor_boot_id\x18\x03 \x01(\x06R\x0fsuccessorBootId\"\xb3\x01\n" +
 	"\x14VerifiedShardCommand\x12E\n" +
 	"\aupdates\x18\x03 \x03(\v2+.bivane.wire.v1.VerifiedShardCommand.UpdateR\aupdates\x12 \n" +
 	"\vis_verified\x18\xf0\x01 \x01(\bR\n" +
@@ -4535,8 +4621,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xf6\n" +
-	"\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xa5\v\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -4577,7 +4662,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x10is_part_repeated\x18; \x01(\bR\x0eisPartRepeated\x12\x1b\n" +
 	"\tis_parked\x18F \x01(\bR\bisParked\x12C\n" +
 	"\x0eparked_updates\x18G \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\x12?\n" +
-	"\fsummary_page\x18\xfc\x02 \x01(\v2\x1b.bivane.wire.v1.SummaryPageR\vsummaryPage\x12?\n" +
+	"\fsummary_page\x18\xfc\x02 \x01(\v2\x1b.bivane.wire.v1.SummaryPageR\vsummaryPage\x12-\n" +
+	"\x12is_stop_registered\x18\xc8\x01 \x01(\bR\x10isStopRegistered\x12?\n" +
 	"\fhistory_head\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryHeadR\vhistoryHead\x124\n" +
 	"\bversions\x18\xd5\x02 \x03(\v2\x17.bivane.wire.v1.VersionR\bversions\x12$\n" +
 	"\rmore_versions\x18\xd6\x02 \x01(\bR\fmoreVersions\"\xa0\x01\n" +
@@ -4715,7 +4801,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),                   // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),                      // 1: bivane.wire.v1.ErrorCode
@@ -4743,35 +4829,36 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*Move)(nil),                        // 23: bivane.wire.v1.Move
 	(*Relocate)(nil),                    // 24: bivane.wire.v1.Relocate
 	(*ShardCommand)(nil),                // 25: bivane.wire.v1.ShardCommand
-	(*VerifiedShardCommand)(nil),        // 26: bivane.wire.v1.VerifiedShardCommand
-	(*ShardRead)(nil),                   // 27: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),              // 28: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil),          // 29: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),                   // 30: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),                // 31: bivane.wire.v1.ShardListing
-	(*Backup)(nil),                      // 32: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),               // 33: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),                // 34: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),                     // 35: bivane.wire.v1.Restore
-	(*Response)(nil),                    // 36: bivane.wire.v1.Response
-	(*Ack)(nil),                         // 37: bivane.wire.v1.Ack
-	(*Edit)(nil),                        // 38: bivane.wire.v1.Edit
-	(*Ancestor)(nil),                    // 39: bivane.wire.v1.Ancestor
-	(*Page)(nil),                        // 40: bivane.wire.v1.Page
-	(*Location)(nil),                    // 41: bivane.wire.v1.Location
-	(*Error)(nil),                       // 42: bivane.wire.v1.Error
-	(*Interest)(nil),                    // 43: bivane.wire.v1.Interest
-	(*Delivery)(nil),                    // 44: bivane.wire.v1.Delivery
-	(*VerifiedShardCommand_Update)(nil), // 45: bivane.wire.v1.VerifiedShardCommand.Update
-	(*PublishSummaries)(nil),            // 46: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),                   // 47: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),               // 48: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),                 // 49: bivane.wire.v1.ReadChanges
-	(*Node)(nil),                        // 50: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),                 // 51: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),                      // 52: bivane.wire.v1.Record
-	(*Summary)(nil),                     // 53: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),                 // 54: bivane.wire.v1.SummaryPage
+	(*StopRegistration)(nil),            // 26: bivane.wire.v1.StopRegistration
+	(*VerifiedShardCommand)(nil),        // 27: bivane.wire.v1.VerifiedShardCommand
+	(*ShardRead)(nil),                   // 28: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),              // 29: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil),          // 30: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),                   // 31: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),                // 32: bivane.wire.v1.ShardListing
+	(*Backup)(nil),                      // 33: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),               // 34: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),                // 35: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),                     // 36: bivane.wire.v1.Restore
+	(*Response)(nil),                    // 37: bivane.wire.v1.Response
+	(*Ack)(nil),                         // 38: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 39: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 40: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 41: bivane.wire.v1.Page
+	(*Location)(nil),                    // 42: bivane.wire.v1.Location
+	(*Error)(nil),                       // 43: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 44: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 45: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 46: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 47: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 48: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 49: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 50: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 51: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 52: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 53: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 54: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 55: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
@@ -4782,71 +4869,72 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	22, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
 	23, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
 	25, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	27, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	28, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	30, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	35, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	28, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	29, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	31, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	36, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
 	24, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	46, // 13: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	47, // 14: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	48, // 15: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	49, // 16: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	47, // 13: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	48, // 14: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	49, // 15: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	50, // 16: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
 	11, // 17: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
 	3,  // 18: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
 	9,  // 19: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
 	8,  // 20: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
 	6,  // 21: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
 	18, // 22: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	43, // 23: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	44, // 23: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
 	14, // 24: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	32, // 25: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	39, // 26: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
-	40, // 27: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	33, // 25: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	40, // 26: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
+	41, // 27: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
 	15, // 28: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	42, // 29: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	43, // 29: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
 	19, // 30: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
 	18, // 31: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	50, // 32: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	51, // 33: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	51, // 34: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	51, // 35: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	52, // 36: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	53, // 37: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
-	45, // 38: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
-	29, // 39: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	51, // 40: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	33, // 41: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	17, // 42: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	38, // 43: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	7,  // 44: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	34, // 45: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	42, // 46: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	52, // 47: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	37, // 48: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	40, // 49: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	41, // 50: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	52, // 51: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	15, // 52: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	31, // 53: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	33, // 54: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	32, // 55: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	7,  // 56: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	54, // 57: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
-	12, // 58: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
-	13, // 59: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
-	17, // 60: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	38, // 61: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	52, // 62: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 63: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 64: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 65: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	40, // 66: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	42, // 67: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	51, // 32: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	52, // 33: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	52, // 34: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	52, // 35: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	53, // 36: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	54, // 37: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	26, // 38: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
+	46, // 39: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	30, // 40: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	52, // 41: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	34, // 42: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	17, // 43: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	39, // 44: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	7,  // 45: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	35, // 46: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	43, // 47: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	53, // 48: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	38, // 49: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	41, // 50: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	42, // 51: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	53, // 52: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	15, // 53: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	32, // 54: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	34, // 55: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	33, // 56: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	7,  // 57: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	55, // 58: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	12, // 59: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
+	13, // 60: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
+	17, // 61: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	39, // 62: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	53, // 63: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 64: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 65: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 66: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	41, // 67: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	43, // 68: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -4881,17 +4969,17 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[7].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[8].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[9].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[29].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[30].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[37].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[40].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[31].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[38].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -198,9 +198,9 @@ func TestTokenDoesNotResumeReplicaThatWasBehindItsMinimum(t *testing.T) {
 	s.healAndVerify()
 }
 
-// Another boot of B could have resumed with A alone.
+// Another boot of B could have resumed with A alone. Rule 13, which starts at the finalization, would find that out.
 func TestTokenNeedsEveryHolder(t *testing.T) {
-	s := newScript(t)
+	s := newScript(t, func(config *clusterConfig) { config.fabric.StartsUnfinalized = true })
 	s.stopSiteCleanly("B")
 	s.partitionSites("A", anySite)
 	s.getNode("B").Start()

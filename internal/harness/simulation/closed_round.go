@@ -17,6 +17,7 @@ const (
 // restarts holds the faults after which a node recovers its replicas from its own disk.
 var restarts = []weighted[fault]{
 	{2, crashFault}, {2, powerLossFault}, {3, fault{"planned_restart", (*injector).stopCleanly}}, {2, fault{"cluster_power_loss", (*injector).cutAllPower}},
+	{3, fault{"cluster_stop", (*injector).stopAllCleanly}},
 }
 
 // runClosedRound restarts nodes that hold many closed documents, from their own disks and from copies that lack the

@@ -259,6 +259,13 @@ func (n *injector) skewClocks(targets []*world.Node) func() {
 		func(node *world.Node) { node.SetClockOffset(0) })(n, targets)
 }
 
+// stopAllCleanly stops every node, and starts all but targets a little later.
+func (n *injector) stopAllCleanly(targets []*world.Node) func() {
+	others := n.listNodes(func(node *world.Node) bool { return !slices.Contains(targets, node) })
+	n.healAfter(n.drawLogUniform(500*time.Millisecond, 3*time.Second), n.addActiveFault(n.stopCleanly(others)))
+	return n.stopCleanly(targets)
+}
+
 func (n *injector) cutAllPower([]*world.Node) func() {
 	return onEachNode((*world.Node).CutPower, (*world.Node).Start)(n, n.listAllNodes())
 }

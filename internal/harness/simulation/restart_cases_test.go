@@ -96,8 +96,7 @@ func TestRecoveringVoterAnswersCampaignWithoutItsRepetition(t *testing.T) {
 	term := s.getState("A").Term
 	s.getNode("C").Disk.SetExtraDelay(60 * time.Millisecond)
 	s.restartNodes(s.getNode("B"))
-	// The restart has cost A the checkpoint of its close, so the fingerprints differ and a survey follows.
-	s.runUntilStep("recovery."+wire.ReplicaStatus_REPLICA_STATUS_PRESENT.String(), "A", "B")
+	s.runUntilStep(stepReport, "A", "B")
 	s.dropStep(stepPreVote, "A", "C")
 	s.dropStep(stepVote, "A", "C")
 	require.Less(t, s.writeAt("A"), 100*time.Millisecond)

@@ -161,9 +161,9 @@ func visitRequestSteps(request *wire.Request, visit func(step string)) {
 		visit(stepRegister)
 	case command.GetAbort() != nil:
 		visit(stepAbort)
-	case command != nil:
+	case command != nil && command.Stop == nil:
 		visit(stepPublish)
-	case request.GetShardRead() != nil, request.GetShardBatchRead() != nil:
+	case command != nil, request.GetShardRead() != nil, request.GetShardBatchRead() != nil:
 		visit(stepShardRead)
 	}
 	if request.ForwardCount > 0 {

@@ -44,6 +44,18 @@ func (m *Manager) getBootEntry(name string) *wire.ClusterEntry {
 	return m.state.GetEntry(bootKeyPrefix + name)
 }
 
+// GetPreviousBootID returns the newest boot of the peer that this node knew before the current one. It is 0 unless this
+// node has learned of the current one since its own start.
+func (p *Peer) GetPreviousBootID() (bootID uint64) {
+	if replaced, _ := p.manager.state.GetReplacedEntry(bootKeyPrefix + p.node.Name); replaced != nil {
+		bootID, _, _ = decodeBootEntry(replaced)
+	}
+	return bootID
+}
+
+// GetStartCount returns the start counter of this boot.
+func (m *Manager) GetStartCount() uint64 { return m.localBoot.bootEntry.Version }
+
 // FindStartedNode returns the name and the site of the node whose boot entry is entry, or nil for another kind of entry.
 func FindStartedNode(entry *wire.ClusterEntry) *wire.Node {
 	name, isBoot := strings.CutPrefix(entry.Key, bootKeyPrefix)

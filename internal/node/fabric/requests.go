@@ -228,6 +228,11 @@ func (w wiring) ReadHomeShardBatch(items []*wire.KnownConfiguration, done func([
 	w.directory.ReadHomeShardBatch(items, func() *wire.Error { return w.maintenance.CheckRecovery(location.HomeShardKey(items[0].Key)) }, done)
 }
 
+// RegisterStop implements recovery.Handler.
+func (w wiring) RegisterStop(shardKey string, stop *wire.CleanStop, done func(isRegistered bool, failure *wire.Error)) {
+	w.directory.RegisterStop(shardKey, stop, done)
+}
+
 // DescribeDelay implements recovery.Handler.
 func (w wiring) DescribeDelay(key string) *wire.Error { return w.router.DescribeDelay(key) }
 

@@ -22,6 +22,8 @@ type bootHistory struct {
 	node     *world.Node
 	env      *host.Environment
 	replicas map[replicaName]*replicaHistory
+	// stoppedBootID is the boot that has stopped cleanly on this disk, or 0.
+	stoppedBootID uint64
 	// keysByPosition holds the keys of the replicas that were stored at the start.
 	keysByPosition map[uint64]string
 	// undeliveredQueries holds the batches that the boot has sent and no node has received, by call ID.
@@ -60,7 +62,9 @@ type replicaHistory struct {
 	reporters []string
 	// acceptors holds those whose intact replica has accepted the boot's stop token.
 	acceptors []string
-	// promiseAtAcceptance is the highest promise of any boot when a holder last sent an acceptance, or nil.
+	// confirmers holds those that know of no boot between the stopped one and this one.
+	confirmers []string
+	// promiseAtAcceptance is the highest promise of any boot when a node last sent an acceptance or a confirmation, or nil.
 	promiseAtAcceptance *raft.Position
 }
 

@@ -44,10 +44,14 @@ func (g *Group) notePromise(bootNumber int, response *wire.RaftMessage) {
 // noteAcceptances takes the reports that a holder is sending to this boot.
 func (b *bootHistory) noteAcceptances(answered namedCall, reports []*wire.Report) {
 	b.visitReports(answered, reports, func(key string, replicaID uint64, replica *replicaHistory, report *wire.Report) {
-		if report.AcceptsToken {
+		if report.AcceptsToken || b.isConfirmation(report) {
 			replica.promiseAtAcceptance = new(b.monitor.GetGroup(key).promises[replicaID].getHighest(math.MaxInt, raft.Position{}))
 		}
 	})
+}
+
+func (b *bootHistory) isConfirmation(report *wire.Report) bool {
+	return b.stoppedBootID != 0 && report.AskerPreviousBootId == b.stoppedBootID
 }
 
 // hasKeptPromises reports whether the replica of key has forgotten no vote and no ack. Only then may it
@@ -74,6 +78,7 @@ func (b *bootHistory) noteStopToken() {
 		return
 	}
 	m, stop := b.monitor, disk.Decode[wire.CleanStop](stored)
+	b.stoppedBootID = stop.BootId
 	if !slices.Contains(m.presentedTokens, stop.Token) {
 		m.presentedTokens = append(m.presentedTokens, stop.Token)
 		return

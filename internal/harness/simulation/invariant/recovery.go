@@ -29,6 +29,9 @@ func (b *bootHistory) noteReports(answered namedCall, reports []*wire.Report) {
 		if !slices.Contains(replica.reporters, answered.peerName) {
 			replica.reporters = append(replica.reporters, answered.peerName)
 		}
+		if replica.isRecovering && b.isConfirmation(report) && !slices.Contains(replica.confirmers, answered.peerName) {
+			replica.confirmers = append(replica.confirmers, answered.peerName)
+		}
 		if replica.isRecovering && report.AcceptsToken && report.Intact {
 			replica.acceptors = append(replica.acceptors, answered.peerName)
 		}
@@ -36,7 +39,7 @@ func (b *bootHistory) noteReports(answered namedCall, reports []*wire.Report) {
 }
 
 // checkReporters checks I8 and I9 against the configurations that were the newest at some time in this
-// boot. For one of them, every other voter has answered, retired or not, unless the replica resumes by a token.
+// boot. For one of them, every other voter has answered, retired or not, unless the replica resumes after a clean stop.
 func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 	isMissing := func(member *wire.Member) bool {
 		name := member.Node.Name
@@ -46,9 +49,11 @@ func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 	hasAccepted := func(member *wire.Member) bool {
 		return member.Node.Name == b.env.Self.Name || slices.Contains(replica.acceptors, member.Node.Name)
 	}
+	stored := ReadState(b.written, key).Record.Configuration
+	hasToken := len(replica.acceptors) > 0 && location.HasQuorum(stored, hasAccepted)
+	isConfirmed := len(replica.confirmers) >= max(1, len(stored.Members)-2) && slices.ContainsFunc(stored.Members, isMissing)
 	// A replica that resumes is exactly as it was at its stop, when it may have been lagging.
-	if len(replica.acceptors) > 0 && location.HasQuorum(ReadState(b.written, key).Record.Configuration, hasAccepted) &&
-		b.hasKeptPromises(key, replica) {
+	if (hasToken || isConfirmed) && b.hasKeptPromises(key, replica) {
 		replica.committed = raft.Position{}
 		return
 	}
