@@ -47,6 +47,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [cheap-opens.md](decisions/cheap-opens.md): the CPU time of an open, a first edit and a close.
 - [recovery-time.md](decisions/recovery-time.md): the round trips and the CPU time of a recovery under those rules.
 - [stop-token-confirmation.md](decisions/stop-token-confirmation.md): what a planned restart needs beside the holders of its token.
+- [fingerprints.md](decisions/fingerprints.md): recovering and comparing closed replicas with one exchange for each peer.
+- [absent-node.md](decisions/absent-node.md): what serves when all nodes have stopped and one stays down.
 - [late-attempts.md](decisions/late-attempts.md): fencing refused HTTP appends and abandoned moves.
 - [upgrade-barrier.md](decisions/upgrade-barrier.md): how those rules cover the moves that the first release did not register.
 - [transfers.md](decisions/transfers.md): transfers that resume, and the pace of repairs, moves and backups.
