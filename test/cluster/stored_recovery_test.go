@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/harness/launcher"
 	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
@@ -39,7 +40,8 @@ func BenchmarkStoredRecovery(b *testing.B) {
 	l := &lifecycle{b: b, nodes: cluster.Nodes(), sessions: make([]*client.Session, *storedDocumentCount)}
 	l.connectClients()
 	l.writeDocuments(500)
-	time.Sleep(closeDuration)
+	require.NoError(b, waitForMetric("bivane_loaded_replicas", l.nodes, func(count int) bool { return count <= len(l.nodes)*location.ShardCount }))
+	time.Sleep(quietDuration / 3) // The metrics have started a census.
 
 	measure := func(name string, run func() error) {
 		l.measureStep(name, func() {
@@ -53,12 +55,12 @@ func BenchmarkStoredRecovery(b *testing.B) {
 		time.Sleep(quietDuration)
 		return nil
 	}
+	require.NoError(b, sendWithRetries(b.Context(), http.MethodPost, l.nodes[1].ClientURL+"/v1/docs/typed/edits", "edit", nil))
 	measure("idle", wait)
 	measure("status", func() error {
 		_, err := cluster.RunCommand(b.Context(), "status")
 		return err
 	})
-	// The typist's nearest follower is not the third node.
 	require.NoError(b, l.nodes[2].CutPower())
 	time.Sleep(2 * time.Second)
 	measure("restart", func() error { return startAndRecover(l.nodes[2:]) })
@@ -68,5 +70,4 @@ func BenchmarkStoredRecovery(b *testing.B) {
 		require.NoError(b, node.CutPower())
 	}
 	l.measureStep("power-loss", func() { require.NoError(b, startAndRecover(l.nodes)) })
-	measure("after-power-loss", wait)
 }
