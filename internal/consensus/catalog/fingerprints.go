@@ -55,7 +55,9 @@ func computeHash(key string, state *wire.ReplicaState) uint64 {
 }
 
 // Describes reports whether f, which has a hash, is the fingerprint that the replica of key with state has when it is closed.
-func (f Fingerprint) Describes(key string, state *wire.ReplicaState) bool { return f.Hash == computeHash(key, state) }
+func (f Fingerprint) Describes(key string, state *wire.ReplicaState) bool {
+	return f.Hash == computeHash(key, state)
+}
 
 // ScanSummaries visits the next active replicas from cursor on, as many as suit one turn, and moves cursor past them.
 // It reports whether it has reached the end. visit must not change the catalog.

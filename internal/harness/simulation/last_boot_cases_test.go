@@ -97,7 +97,9 @@ func TestCopyOfAStoppedDiskDoesNotResumeWithTheVoterThatWasAbsent(t *testing.T) 
 			s.writeAt("A")
 
 			s.getNode("B").Crash()
-			s.injected.addActiveFault(s.Block(func(from, to *world.Node) bool { return from == absent && to != copied || to == absent && from != copied }).Heal)
+			s.injected.addActiveFault(s.Block(func(from, to *world.Node) bool {
+				return from == absent && to != copied || to == absent && from != copied
+			}).Heal)
 			rollBack()
 			absent.Start()
 			s.runFor(10 * time.Second)
