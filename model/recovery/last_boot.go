@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // After a clean stop of all nodes no token is left in memory. A replica still resumes without one member if it can
 // prove that no boot has used it since its stop (rule 17).
 //
@@ -122,15 +124,17 @@ func listLastBootExperiments() (experiments []experiment) {
 		}
 		return prefix
 	}
-	const documentScope, shardScope = "ABC boots=2 stops=1 rollbacks=2 edits=1 no-crashes", "ABCDE shard boots=2 stops=5 rollbacks=1 edits=1 no-crashes"
-	const shardMoveScope = "ABCDE>ABCDF shard boots=2 stops=1 rollbacks=2 edits=1 no-crashes narrow"
+	const documentScope, shardScope = "ABC boots=2 stops=1 rollbacks=2 edits=1 no-crashes", "ABCDE shard boots=2 stops=5 rollbacks=2 edits=1 no-crashes"
+	const shardMoveScope = "ABCDE>ABCDF shard boots=2 stops=1 rollbacks=2 no-crashes narrow"
+	tokenStop := []string{"A stops cleanly, leaves its token with BE and"}
+	shardMove := []string{"B commits #2.* on ABE$", "B commits #3.* on ABE$", "B commits #4.* on ABEF$", "FAULT: A restarts from a copy"}
 	addSearch("ablation, no registration", documentScope, obsoleteOwner, nil, func(r *rules) { r.omitsStopRegistration = true })
 	addSearch("ablation, a token needs no registration", documentScope, obsoleteOwner, nil, func(r *rules) { r.tokenOmitsRegistration = true })
 	addSearch("ablation, a token trusts intact members", documentScope, obsoleteOwner, nil, func(r *rules) { r.trustsIntactNonHolders = true })
 	addSearch("ablation, no confirmation", documentScope, obsoleteOwner, nil, func(r *rules) { r.omitsBootConfirmation = true })
 	addSearch("ablation, a home shard of three", documentScope+" shard", obsoleteOwner, nil, func(r *rules) { r.resumesSmallShards = true })
 	addSearch("ablation, two voters of a home shard missing", "ABCDE shard boots=2 stops=1 rollbacks=1 edits=1 no-crashes", obsoleteOwner, stopAll("A"), func(r *rules) { r.extraUnconfirmedCount = 1 })
-	addSearch("ablation, a token that one confirmer holds", shardMoveScope, obsoleteOwner, []string{"A stops cleanly, leaves its token with BE and"}, func(r *rules) { r.ignoresUnseenToken = true })
+	addSearch("ablation, a token that one confirmer holds", shardMoveScope, obsoleteOwner, tokenStop, func(r *rules) { r.ignoresUnseenToken = true })
 	addSearch("a document", documentScope, "", nil, keepRules)
 	addSearch("a document after a full stop", "ABC boots=2 stops=3 rollbacks=2 wipes edits=1", "", stopAll("ABC"), keepRules)
 	for _, larger := range []struct {
@@ -144,7 +148,7 @@ func listLastBootExperiments() (experiments []experiment) {
 		{"ABC>ABD boots=2 stops=2 rollbacks=2 edits=1 no-crashes narrow", stopAll("AC")},
 		{"ABCDE shard boots=2 stops=1 rollbacks=2 edits=1 no-crashes", nil},
 		{shardScope, stopAll("ABCDE")},
-		{shardMoveScope, []string{"A stops cleanly, leaves its token with BE and"}},
+		{shardMoveScope, slices.Concat(tokenStop, []string{"A resumes by its token with answers from BE$"}, shardMove)},
 	} {
 		added := addSearch("larger scope", larger.scopeText, "", larger.prefix, keepRules)
 		added.isLong, added.checksOnlySafety = true, true
