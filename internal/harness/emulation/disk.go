@@ -53,6 +53,19 @@ func (d *diskFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, 
 	return emulated, nil
 }
 
+// OpenReadWrite leaves the store's reserve without blocks on an emulated disk, where they would use memory.
+func (d *diskFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(path, category, options...)
+	if err != nil || d.emulator.SyncDuration == 0 {
+		return file, err
+	}
+	return unallocatedFile{file}, nil
+}
+
+type unallocatedFile struct{ vfs.File }
+
+func (unallocatedFile) Preallocate(_, _ int64) error { return nil }
+
 func (d *diskFS) Rename(oldPath, newPath string) error {
 	if err := d.FS.Rename(oldPath, newPath); err != nil {
 		return err
