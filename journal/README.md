@@ -366,6 +366,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A revived home shard never learned of the creations and moves that it had missed](bugs/revived-shard-misses-documents.md)
 - [The overlay formed two rings that never merged](bugs/rings-that-never-merge.md)
 - [One broken link let `remove --lost` remove a running node](bugs/running-node-removed-as-lost.md)
+- [A process that keeps writing takes the disk reserve (open)](bugs/runaway-writer-takes-reserve.md)
 - [A node was `safe_to_stop` in a report that listed its co-voter as unreachable](bugs/safe-to-stop-beside-unreachable-voter.md)
 - [`waitSaved` resolved for a change that Yjs had not reported yet](bugs/saved-during-unreported-transaction.md)
 - [isSaved was true while a refused edit waited in the store](bugs/saved-with-waiting-stored-edit.md)

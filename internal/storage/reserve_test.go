@@ -2,12 +2,14 @@ package storage_test
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host"
 )
 
@@ -57,4 +59,23 @@ func TestSmallDiskThatFillsUpToItsReserveReturnsDeletedSpace(t *testing.T) {
 		require.Len(t, readContents(store), roundCount*(prefixCount-2))
 		require.NotContains(t, fs.logOutput.String(), "aborted a compaction")
 	})
+}
+
+// journal/bugs/runaway-writer-takes-reserve.md
+func TestStoreOutlastsAProcessThatTakesEveryFreedBlock(t *testing.T) {
+	fs := newReservingFS(t)
+	store, err := tryOpenStore(t, fs, fs.directory, 0)
+	require.NoError(t, err)
+	var symptom error
+	for syncID := uint64(1); syncID <= 100 && symptom == nil; syncID++ {
+		fs.setFreeBytes(0)
+		store.Set([]byte("key"), makeRandomBytes(1000))
+		store.Commit(syncID)
+		select {
+		case symptom = <-store.failures:
+			require.ErrorIs(t, symptom, syscall.ENOSPC)
+		case <-store.syncIDs:
+		}
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

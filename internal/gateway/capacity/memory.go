@@ -16,6 +16,8 @@ import (
 const (
 	headroomFactor   = 16
 	maxHeadroomBytes = 128 << 20
+	// An upload leaves at most 1/uploadHeadroomDivisor of the capacity.
+	uploadHeadroomDivisor = 4
 )
 
 // minTransferBytes is the minimum of all uploads, and that of all output. Below it, one more transfer of any
@@ -113,11 +115,13 @@ func (r *Reservation) tryReserve(sizeBytes int) bool {
 	if !r.isUpload {
 		return g.TryReserve(r.class, sizeBytes, getHeadroom(sizeBytes))
 	}
+	// A small budget would otherwise have room for only one upload, however slow.
+	headroomBytes := min(getHeadroom(sizeBytes), max(g.GetCapacityBytes()/uploadHeadroomDivisor, 2*protocol.MaxEditBytes))
 	// Uploads that each hold a part of their size would otherwise all wait for the others.
 	isFirst := g.firstLargeUpload.Load() == r || sizeBytes > firstLargeUploadBytes && g.firstLargeUpload.CompareAndSwap(nil, r)
 	previousBytes := g.uploadBytes.Add(int64(sizeBytes)) - int64(sizeBytes)
 	mayExceedShare := (isFirst || previousBytes < minTransferBytes) && sizeBytes <= g.GetMaxBytes()
-	isReserved := g.tryReserveTransfer(r.class, sizeBytes, getHeadroom(sizeBytes), mayExceedShare)
+	isReserved := g.tryReserveTransfer(r.class, sizeBytes, headroomBytes, mayExceedShare)
 	if !isReserved {
 		g.uploadBytes.Add(-int64(sizeBytes))
 	}

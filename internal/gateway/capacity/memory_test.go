@@ -50,3 +50,10 @@ func TestOnlyRequestOfItsClassStaysWithinTheOverdraft(t *testing.T) {
 	require.Same(t, ErrNoMemory, reservation.TryResize(100<<20))
 	require.Nil(t, reservation.TryResize(90<<20))
 }
+
+func TestSlowUploadExcludesNoOtherFromASmallBudget(t *testing.T) {
+	gate := NewGate(admission.New(admission.Config{Now: func() time.Duration { return 0 }}))
+	gate.SetMemory(114<<20, 15<<20)
+	require.Nil(t, gate.NewUploadReservation(40<<20).TryResize(8<<20))
+	require.Nil(t, gate.NewUploadReservation(20<<20).TryResize(20<<20))
+}
