@@ -19,7 +19,7 @@ const (
 	// chunkCost is the CPU time of reading and sending a full chunk.
 	chunkCost = 200 * time.Microsecond
 	// minChunkCost is that of finding the state in the store, however small it is.
-	minChunkCost = 40 * time.Microsecond
+	minChunkCost = 80 * time.Microsecond
 	// These bound the unacknowledged bytes of a transfer. Live chunks have the window of a Raft follower,
 	// because they must keep up with the same writers.
 	backlogWindowBytes = 4 << 20

@@ -41,6 +41,7 @@ func (s *signaler) broadcastCommit(kind wire.SignalKind) {
 		if recipient := &r.endpoints[index]; recipient.replicaID != r.ID() && recipient.isReachable() {
 			notice := newSignal(r.key, r.state, recipient.replicaID, kind)
 			notice.GetSignal().CommitTerm, notice.GetSignal().Commit = r.log.Applied().Term, r.log.Applied().Index
+			notice.GetSignal().IsBackground = r.isBackground
 			recipient.flushSpareAppends()
 			recipient.peer.Send(notice)
 		}

@@ -472,7 +472,7 @@ type Signal struct {
 	// The position of the sender's applied configuration, or in SIGNAL_KIND_CLOSED and SIGNAL_KIND_IDLE that of its last applied entry.
 	Commit     uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
 	CommitTerm uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
-	// A sweep has sent the signal, and no client waits for its effect.
+	// No client waits for the effect of the signal.
 	IsBackground  bool `protobuf:"varint,240,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

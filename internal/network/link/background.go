@@ -23,7 +23,7 @@ type backgroundQueue struct {
 }
 
 func isBackground(message *wire.Message) bool {
-	return message.GetRaft().GetIsBackground() || message.GetChunk().GetHeader().GetIsBackground()
+	return message.GetRaft().GetIsBackground() || message.GetSignal().GetIsBackground() || message.GetChunk().GetHeader().GetIsBackground()
 }
 
 // receiveMessage queues a background message, and delivers any other after the queued ones of its key.
