@@ -20,6 +20,11 @@ From 10 s on, Raft sends over 2,000 messages a second, and about half of them ar
 Raising `timeouts.MaxElection` from 4 to 30 s cut the pre-votes from 8,200 to 1,100 in the third 10 s. Other messages took their share: 6 opens finished in 32 s
 instead of 1, with 17 false failovers. It would also break P5, so it was not kept. A fix probably has to admit opens by the network's delay, as nodes do by that of their CPU.
 
+A second attempt admitted one cold route at a time while the link delay exceeded 500 ms, and refused the others with a retry hint. At 70 packets a second it finished 0.95 to 9.2 opens
+a second in four seeds, against 1.85 to 11.65 without it, and none at 50. It was not kept. The first 2 s already send 27,000 frames, which take 7 s, and cause 1,280 of the 1,650 suspicions. No late
+answer has arrived by then, so no node can tell the congestion from an isolation. The elections that follow fill the uplinks without any request. A fix probably has to hold frames
+back while all of a node's peers are overdue, and start a peer's timeout only when its probe has left.
+
 ## The two observations
 
 - `bivane status` may stall edits for seconds. With 30,000 documents on three nodes and `status` in a loop, the slowest edit of 5 s took 56 and 104 ms, against 24 and 81 ms without it.

@@ -10,7 +10,17 @@
 
 **Cost.** A refused page has crossed the link from the owner to the relay in vain. Such reads have no order, so one can be refused several times.
 
-**Still open.** A second model tester showed that four reads never finish through a link of 1 Mbit/s, where one page of 512 KiB takes nearly the whole deadline. A smaller
-fixed page would only lower that rate, and cost round trips on every relayed read. A page size that adapts to the relay's link was not built. `TestColdReadsFinishThroughAVerySlowRelay` is expected to fail.
+**Very slow links.** A second model tester showed that four reads never finished through a link of 1 Mbit/s, where one page of 512 KiB takes nearly the whole deadline. The link was also
+full without them. A cluster of four sites never counted as congested, which needed four other failure domains, so its nodes suspected each other, and each suspicion caused more comparisons
+and elections. Three changes fixed that. Each row lacks one of them. The data needs 20 s.
 
-**Test.** `TestConcurrentColdReadsFinishThroughARelay` in `internal/node/fabric`.
+| build | reads finished within a minute | last one, s | suspicions in 2 minutes |
+|---|---|---|---|
+| With all three | 4 | 24 | 16 |
+| Without congestion at two or three failure domains | 0 | | 587 |
+| Without pacing repairs, moves and background work by the link delay | 4 | 38 | 24 |
+| Without the relay streaming from its own replica | 0 | | 16 |
+
+Lowering the least rate of the uplink from 2 to 0.25 Mbit/s finished no read. Streaming costs a relayed read above 12 KiB one more round trip to the relay.
+
+**Tests.** `TestConcurrentColdReadsFinishThroughARelay` and `TestColdReadsFinishThroughAVerySlowRelay` in `internal/node/fabric`.

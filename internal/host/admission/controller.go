@@ -49,6 +49,7 @@ type Controller struct {
 	pacers     [ClassCount]pacer
 	// editsActiveUntil is editActivityPeriod after the last event of the class Edit.
 	editsActiveUntil atomic.Int64
+	linkDelay        atomic.Int64
 	cachedBytes      atomic.Int64
 	// startTokens, eventWait and shares belong to the event loop too.
 	startTokens [ClassCount]startTokens

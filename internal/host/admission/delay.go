@@ -31,6 +31,12 @@ func (m *meanDelay) recordSample(now, delay time.Duration) {
 // SetInputDelay reports how long input now waits before it is posted. Only the event loop calls it.
 func (c *Controller) SetInputDelay(delay time.Duration) { c.inputDelay = delay }
 
+// SetLinkDelay reports how long packets now wait in a queue that all the node's links to other sites share.
+func (c *Controller) SetLinkDelay(delay time.Duration) { c.linkDelay.Store(int64(delay)) }
+
+// GetLinkDelay returns the value of the last SetLinkDelay.
+func (c *Controller) GetLinkDelay() time.Duration { return time.Duration(c.linkDelay.Load()) }
+
 // SetClientDelay reports how long the gateway now lets the input of class wait in its sockets. That refuses
 // no request, because one that has been read has this wait behind it.
 func (c *Controller) SetClientDelay(class Class, delay time.Duration) {

@@ -39,7 +39,12 @@ func (c *Controller) GetInterval(class Class, cost time.Duration) time.Duration 
 	if class >= Repair && c.config.Now() < time.Duration(c.editsActiveUntil.Load()) {
 		slowdown = max(slowdown, float64(2+class-Repair))
 	}
-	return time.Duration(float64(cost) * min(slowdown, maxSlowdown))
+	slowdown = min(slowdown, maxSlowdown)
+	if class >= Repair {
+		// Nearly every step sends messages. One slice in each delay lets the queue drain, however slow the link is.
+		slowdown = max(slowdown, float64(c.GetLinkDelay())/float64(sliceCost))
+	}
+	return time.Duration(float64(cost) * slowdown)
 }
 
 // Defer runs the steps of each class in order, at the pace of GetInterval, and never before it returns.

@@ -20,3 +20,10 @@ func TestPauseAfterACostlyStepEndsWhenTheNodeBecomesIdle(t *testing.T) {
 	loop.runFor(2*time.Minute, 0)
 	require.InDelta(t, time.Second, ranAt, float64(500*time.Millisecond))
 }
+
+func TestLinkDelaySlowsOnlyTheWorkThatNoClientWaitsFor(t *testing.T) {
+	loop := newTestLoop()
+	loop.SetLinkDelay(500 * time.Millisecond)
+	require.Equal(t, time.Millisecond, loop.GetInterval(admission.Read, time.Millisecond))
+	require.Equal(t, 500*time.Millisecond, loop.GetInterval(admission.Repair, time.Millisecond))
+}

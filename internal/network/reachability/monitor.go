@@ -159,7 +159,9 @@ func (m *Monitor) RecordRoundTrip() {
 // RecordSample takes the duration of a round trip, and reports whether RTT has used it.
 func (m *Monitor) RecordSample(sample time.Duration) bool {
 	isUsed := m.RTT.AddSample(m.getTime(), sample)
-	m.tracker.network.recordSample(m.getTime(), m.link.Node().FailureDomain, sample-m.RTT.Minimum()-m.EstimateReadDelay())
+	if node := m.link.Node(); node.Site != m.tracker.env.Self.Site {
+		m.tracker.network.recordSample(m.getTime(), node.FailureDomain, sample-m.RTT.Minimum()-m.EstimateReadDelay(), m.tracker.countConnectedDomains)
+	}
 	return isUsed
 }
 

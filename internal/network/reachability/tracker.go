@@ -7,6 +7,7 @@
 package reachability
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -36,6 +37,7 @@ func NewTracker(env *host.Environment, getMonitor func(*wire.Node) *Monitor) *Tr
 
 // UpdateLoad reads the node's load. The event loop calls it in each turn.
 func (t *Tracker) UpdateLoad() {
+	t.env.Admission.SetLinkDelay(t.network.getQueueDelay(t.env.Clock.Now()))
 	t.loopDelay = 0
 	if requestDelay := t.env.Admission.GetDelay(admission.Read); requestDelay >= timeouts.BusyDelay {
 		t.loopDelay = t.env.Admission.GetDelay(admission.Control)
@@ -74,4 +76,17 @@ func (t *Tracker) GetBusyDelayMs() uint32 {
 // expired only when this time passes it, because until then the answer may be in the node's own queue.
 func (t *Tracker) GetInputTime() time.Duration {
 	return t.env.Clock.Now() - t.env.Admission.GetDelay(admission.Control).Truncate(time.Millisecond)
+}
+
+// countConnectedDomains counts the other failure domains with a connected peer, up to lateDomainCount.
+func (t *Tracker) countConnectedDomains() int {
+	var domains []string
+	for _, peer := range t.monitors {
+		if domain := peer.link.Node().FailureDomain; t.isInOtherDomain(peer) && peer.link.IsConnected() && !slices.Contains(domains, domain) {
+			if domains = append(domains, domain); len(domains) == lateDomainCount {
+				break
+			}
+		}
+	}
+	return len(domains)
 }

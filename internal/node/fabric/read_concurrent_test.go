@@ -12,7 +12,6 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/baseline"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -232,11 +231,7 @@ func readThroughRelay(t *testing.T, documentCount, documentBytes, bytesPerSecond
 func TestColdReadsFinishThroughAVerySlowRelay(t *testing.T) {
 	t.Parallel()
 	const documentCount = 4
-	var symptom error
-	if finishedCount := readThroughRelay(t, documentCount, 600<<10, 1e6/8); finishedCount < documentCount {
-		symptom = fmt.Errorf("%d of %d reads have finished", finishedCount, documentCount)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.Equal(t, documentCount, readThroughRelay(t, documentCount, 600<<10, 1e6/8))
 }
 
 // The transfers that have begun continue for a minute without a reader, and take all the turns.

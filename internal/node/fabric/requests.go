@@ -19,6 +19,11 @@ func (w wiring) ServeGatewayRequest(gateway *link.Peer, key string, request *wir
 	w.sessions.HandleGatewayRequest(gateway, key, request, reply)
 }
 
+// ServeContent implements routing.Handler.
+func (w wiring) ServeContent(from *link.Peer, key string, request *wire.Request, reply func(*wire.Response)) bool {
+	return w.sessions.Cache().ServeContent(from, key, request, reply)
+}
+
 // ServeRequest implements routing.Handler.
 func (w wiring) ServeRequest(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response)) {
 	if !replica.IsInService() || !replica.TryRead(func() { w.serveMachine(replica, from, request, reply) }) {

@@ -45,7 +45,9 @@ func (c *Cache) ServeSite(site *link.Peer, key string, request *wire.Request, co
 		s := d.newStream(site, request.GetRead(), response, wire.Tier_TIER_OWNER)
 		if request.ForwardCount > 0 {
 			s.recipient = nil
-			if s.transferID != 0 && !site.GetQueue(admission.Read).IsFull(forwardedInlineBytes) {
+			// A relay has a replica, from which it streams the rest when the reader asks for that.
+			hasOtherSource := request.Relayed && request.GetRead().KnownSeq == 0
+			if s.transferID != 0 && !hasOtherSource && !site.GetQueue(admission.Read).IsFull(forwardedInlineBytes) {
 				maxBytes = forwardedInlineBytes
 			}
 		}
@@ -66,6 +68,17 @@ func (c *Cache) ServeSite(site *link.Peer, key string, request *wire.Request, co
 		c.recordRead(key, site, request)
 		confirm(request.GetRead(), respond)
 	}
+}
+
+// ServeContent answers a read that needs no confirmation from a replica that is not the owner. It returns false, and
+// does not call reply, if the replica lacks the start of the content.
+func (c *Cache) ServeContent(site *link.Peer, key string, request *wire.Request, reply func(*wire.Response)) bool {
+	needed := getServedSpan(request.GetRead(), nil)
+	page, _ := c.sources.ReadReplica(key, needed.Position, needed.endSeq)
+	if page != nil {
+		c.ServeSite(site, key, request, nil, reply)
+	}
+	return page != nil
 }
 
 // addSmallPage reads a few edits straight from the replica into confirmed, and reports whether that has all of needed.

@@ -50,6 +50,7 @@ func (a *arrival) serveOrForward() {
 			router.checkRegistration(key, known)
 		}
 		a.sendResponse(&wire.Response{Error: NewDeletedError(record)}, record)
+	case replica != nil && a.serveContent(record):
 	case a.mayForward(replica, record):
 		a.forwardRequest(record)
 	case replica != nil && a.lacksQuorum(replica):
@@ -65,6 +66,13 @@ func (a *arrival) serveOrForward() {
 	default:
 		a.sendRedirect(record, replica != nil && !replica.IsRecovering() && router.links.GetPeer(location.Owner(record)).IsSuspected())
 	}
+}
+
+// serveContent reports whether the node's replica has taken a read of committed content. It can stream that at the
+// pace of the sender's link, which the owner cannot do through a relay.
+func (a *arrival) serveContent(record *wire.Record) bool {
+	return a.request.GetRead().GetKnownSeq() != 0 && a.forwardCount == 0 && !a.from.IsSelf() &&
+		a.router.handler.ServeContent(a.from, a.message.Key, a.request, func(response *wire.Response) { a.sendResponse(response, record) })
 }
 
 // lacksQuorum reports whether replica reaches too few voters, which the sender's site may still reach.

@@ -31,6 +31,8 @@ const (
 type Handler interface {
 	// HandleEditorOpen precedes a request that subscribes this site's editors at target.
 	HandleEditorOpen(key string, target *link.Peer)
+	// ServeContent answers a read with a KnownSeq from this node's replica, or returns false if that lacks the content.
+	ServeContent(from *link.Peer, key string, request *wire.Request, reply func(*wire.Response)) bool
 	// ServeGatewayRequest runs a request that a gateway of this site has sent to the node that routes key.
 	ServeGatewayRequest(gateway *link.Peer, key string, request *wire.Request, reply func(*wire.Response))
 	// ServeRequest runs a request at the owner.
