@@ -149,6 +149,9 @@ func listLastBootExperiments() (experiments []experiment) {
 		{"ABCDE shard boots=2 stops=1 rollbacks=2 edits=1 no-crashes", nil},
 		{shardScope, stopAll("ABCDE")},
 		{shardMoveScope, slices.Concat(tokenStop, []string{"A resumes by its token with answers from BE$"}, shardMove)},
+		{"ABCDE>ABCDF shard boots=2 stops=5 rollbacks=2 no-crashes narrow", slices.Concat(stopAll("ABCDE"), []string{
+			"A resumes by its last boot with answers from BCE", "B resumes by its last boot with answers from ACE", "E resumes by its last boot with answers from ABC",
+		}, shardMove)},
 	} {
 		added := addSearch("larger scope", larger.scopeText, "", larger.prefix, keepRules)
 		added.isLong, added.checksOnlySafety = true, true
