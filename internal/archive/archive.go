@@ -74,10 +74,10 @@ type Archive struct {
 // New starts the archive's duty, which is enabled while the cluster has an archiver.
 func New(d Dependencies, config Config) *Archive {
 	a := &Archive{dependencies: d, config: config, archivers: &archiverSet{env: d.Env, links: d.Links, overlay: d.Overlay, membership: d.Membership}}
-	a.Uploader = &Uploader{env: d.Env, duties: d.Duties, archivers: a.archivers, statistics: &a.statistics}
+	a.tombstones = newTombstoneQueue(d.Env, a.archivers)
+	a.Uploader = &Uploader{env: d.Env, duties: d.Duties, archivers: a.archivers, tombstones: a.tombstones, statistics: &a.statistics}
 	a.Reader = &Reader{env: d.Env, duties: d.Duties, archivers: a.archivers, service: d.Service}
 	a.Server = &Server{env: d.Env, membership: d.Membership, store: config.Store, statistics: &a.statistics}
-	a.tombstones = newTombstoneQueue(d.Env, a.archivers)
 	if config.Store != nil {
 		startSweeper(d, config, a.archivers, &a.statistics)
 	}
@@ -111,7 +111,7 @@ func (a *Archive) ReviewClusterState() {
 // HandleRecord archives the tombstone of a document once its home shard has that. This node then has no replica of it.
 func (a *Archive) HandleRecord(key string, record *wire.Record) {
 	if record.GetConfiguration().GetDeleted() && len(a.archivers.archivers) > 0 && a.dependencies.Engine.Catalog().FindState(key) == nil {
-		a.tombstones.addTombstone(key, record.Configuration)
+		a.tombstones.addTombstone(key, a.tombstones.newName(record.Configuration))
 	}
 }
 

@@ -29,11 +29,14 @@ func newTombstoneQueue(env *host.Environment, archivers *archiverSet) *tombstone
 	return q
 }
 
-func (q *tombstoneQueue) addTombstone(key string, configuration *wire.Configuration) {
-	name := &wire.ObjectName{
+func (q *tombstoneQueue) newName(configuration *wire.Configuration) *wire.ObjectName {
+	return &wire.ObjectName{
 		Kind: wire.ObjectKind_OBJECT_KIND_TOMBSTONE, Generation: configuration.Generation, HistoryId: location.GetHistoryID(configuration),
 		TimeMs: q.env.Clock.WallTime().UnixMilli(),
 	}
+}
+
+func (q *tombstoneQueue) addTombstone(key string, name *wire.ObjectName) {
 	if _, isQueued := q.env.Disk.Get(disk.TableUnarchivedTombstone.Key(key)); !isQueued {
 		q.env.Disk.Set(disk.TableUnarchivedTombstone.Key(key), disk.Encode(name))
 		q.timer.RunWithin(host.NextTurnDelay)

@@ -26,8 +26,10 @@ const (
 	// The whole log is uploaded again after minRewriteCount segments and one for each rewriteBytes of the
 	// document, so that a read needs few objects however slowly the document has grown.
 	minRewriteCount, rewriteBytes = 256, 128 << 10
-	// maxFinalBytes bounds the memory of the uploads of deleted documents.
-	maxFinalBytes = 32 << 20
+	// maxFinalBytes bounds the memory of the uploads of deleted documents, and maxFinalDocumentBytes that of one.
+	maxFinalBytes, maxFinalDocumentBytes = 32 << 20, 8 << 20
+	// maxDeletionDelay bounds how long a deletion waits for an upload.
+	maxDeletionDelay = 2 * time.Second
 )
 
 // Uploader does the archive's duty for the documents that the node owns.
@@ -35,6 +37,7 @@ type Uploader struct {
 	env        *host.Environment
 	duties     *duty.Scheduler
 	archivers  *archiverSet
+	tombstones *tombstoneQueue
 	statistics *Statistics
 
 	waiting      []*upload
@@ -61,12 +64,36 @@ func (u *Uploader) startWaiting() {
 	}
 }
 
+// PrepareDeletion calls done once HandleDeletion has room for what the archive lacks of split, or after maxDeletionDelay.
+func (u *Uploader) PrepareDeletion(replica *replication.Replica, split *document.Split, done func()) {
+	mark := u.duties.FindMark(replica, wire.Duty_DUTY_ARCHIVE)
+	if mark == nil || u.archivers.isDown || int(split.CountBytesAfter(mark)) <= min(maxFinalDocumentBytes, maxFinalBytes-u.finalBytes)/2 {
+		done()
+		return
+	}
+	isWaiting := true
+	timer := u.env.Clock.AfterFunc(maxDeletionDelay, func() {
+		isWaiting = false
+		done()
+	})
+	u.duties.RunNow(replica, wire.Duty_DUTY_ARCHIVE, func(*wire.DutyMark) {
+		if isWaiting {
+			timer.RunWithin(0)
+		}
+	})
+}
+
 // HandleDeletion uploads the last changes of a document before its replicas are erased, so that an operator can undo a mistake.
-// The erasure does not wait for the archive, so they are lost if that is down.
+// The erasure does not wait for the archive. So the tombstone names the last change, and a restore reports it if that is missing.
 func (u *Uploader) HandleDeletion(replica *replication.Replica) {
 	mark := u.duties.FindMark(replica, wire.Duty_DUTY_ARCHIVE)
 	split, _ := replica.StateMachine().(*document.Split)
-	if mark == nil || split.IsCovered(mark) || split.IsRestoring() || u.archivers.isDown {
+	if mark == nil || split.IsCovered(mark) || split.IsRestoring() {
+		return
+	}
+	tombstone := u.tombstones.newName(replica.Configuration())
+	tombstone.LastIndex, tombstone.LastSeq = split.ChangedIndex(), split.Seq()
+	if u.tombstones.addTombstone(replica.Key(), tombstone); u.archivers.isDown {
 		return
 	}
 	firstIndex, lastIndex := replica.AppliedRange()
@@ -74,7 +101,7 @@ func (u *Uploader) HandleDeletion(replica *replication.Replica) {
 		firstIndex = max(firstIndex, mark.Index+1)
 	}
 	replica.TryRead(func() {
-		for documentBytes := 0; firstIndex <= lastIndex && documentBytes < maxFinalBytes/4 && u.finalBytes < maxFinalBytes; {
+		for documentBytes := 0; firstIndex <= lastIndex && documentBytes < maxFinalDocumentBytes && u.finalBytes < maxFinalBytes; {
 			call := u.readSegment(replica, split, firstIndex, lastIndex)
 			sizeBytes := call.SizeVT()
 			firstIndex, documentBytes, u.finalBytes = call.Name.LastIndex+1, documentBytes+sizeBytes, u.finalBytes+sizeBytes

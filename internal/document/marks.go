@@ -73,6 +73,9 @@ func (s *Split) CountBytesAfter(mark *wire.DutyMark) uint64 {
 	return s.state.LoggedBytes - min(mark.LoggedBytes, s.state.LoggedBytes)
 }
 
+// ChangedIndex returns the log index of the last change, or 0 if cluster version 4 made that.
+func (s *Split) ChangedIndex() uint64 { return s.state.ChangedIndex }
+
 // TimeMs returns the Unix time of the last change, or 0 if cluster version 4 made that.
 func (s *Split) TimeMs() int64 { return s.state.TimeMs }
 
@@ -125,8 +128,11 @@ func GetCommandTime(command *wire.DocumentCommand) int64 {
 // recordChange takes a change or a part of one.
 func (s *Split) recordChange(entry *wire.Entry, command *wire.DocumentCommand) {
 	state, timeMs := &s.state, GetCommandTime(command)
-	if timeMs == 0 && state.DutyMarks == nil {
-		return
+	if state.DutyMarks == nil {
+		if timeMs == 0 {
+			return
+		}
+		state.LoggedBytes += command.PartBytes + command.LargeEdit.GetSizeBytes() // Its parts had no time, so they are not counted yet.
 	}
 	if state.LoggedBytes += uint64(len(entry.Data)); !isChange(command) {
 		return

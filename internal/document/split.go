@@ -105,7 +105,14 @@ func getContentBytes(state *wire.DocumentState) uint64 {
 // SizeBytes implements replication.StateMachine.
 func (s *Split) SizeBytes() uint64 {
 	const baseBytes, bytesPerEdit = 256, 64
-	return baseBytes + s.ContentBytes() + s.state.ParkedBytes + s.clients.counts.PermanentBytes + bytesPerEdit*(s.state.Seq-s.state.SnapshotSeq)
+	logBytes := s.ContentBytes() + bytesPerEdit*(s.state.Seq-s.state.SnapshotSeq)
+	if s.state.ReplacedIndex > 0 {
+		// The log still has replaced entries, and so starts at the archive's mark.
+		if mark := s.GetMark(wire.Duty_DUTY_ARCHIVE); mark.Index < s.state.ReplacedIndex {
+			logBytes = max(logBytes, s.CountBytesAfter(mark))
+		}
+	}
+	return baseBytes + logBytes + s.state.ParkedBytes + s.clients.counts.PermanentBytes
 }
 
 // Apply implements replication.StateMachine.

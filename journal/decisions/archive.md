@@ -19,7 +19,8 @@ A snapshot erased the edits that it replaced, with their authors. A backup file 
 | A slowly growing document | Keep every segment | A year of five-minute segments is 100,000 objects for one read |
 | | Upload the log again after 256 segments (chosen) | A read needs few objects. The expiry removes the small ones |
 | Unarchived edits at a deletion | Keep the replicas until they are uploaded | Erasure would depend on the archive |
-| | One last upload, not awaited (chosen) | They are lost if the archive is down then |
+| | One last upload from memory, not awaited | Stops at 8 MiB. After a snapshot of 40 MiB and a deletion, a restore gave an earlier state and reported success |
+| | The same, after a wait of up to 2 s for a larger upload, and a tombstone that names the last change (chosen) | They are lost if the archive is down then, and a restore says so |
 | The client of the store | The AWS SDK's S3 client with credentials from the environment (chosen) | No profiles or instance roles yet. The directory store is separate code behind the same interface |
 | Where a restore enters the cluster | One node | A node relays at most 1,000 documents a second |
 | | Every node whose admin port answers (chosen) | 718 a second with 4 nodes and 869 with 12, where four shared cores were the limit |
@@ -30,6 +31,7 @@ A snapshot erased the edits that it replaced, with their authors. A backup file 
 - `Y.UndoManager` ignores a root type that has no class yet, so `restoreVersion` restored nothing in a document that had been read from bytes alone.
 - The audit first compared edit times with its own clock. That is wrong under its clock faults of an hour, so it checks only that times do not decrease and that a time selects the right version.
 - An archiver with a fast clock would have expired history early. It skips its sweep while its peers' clocks disagree with its own.
+- The size of a move omitted the replaced edits that wait for the archive, and a gateway did not count a large version while its fragments arrived.
 
 ## Limits that remain
 

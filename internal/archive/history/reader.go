@@ -246,4 +246,4 @@ func (r *reader) readParts(partIndexes []uint64, totalBytes uint64) (data []byte
 	return data, &wire.Fragment{Offset: firstPart * partBytes, TotalBytes: totalBytes}, err
 }
 
-func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }
+func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano) }

@@ -85,6 +85,8 @@ func (l *Listing) readTimeline(t *timeline, base *wire.ObjectName, timeMs int64)
 		run = run[:end+1]
 	} else if timeMs != Latest && run.getLastIndex() < t.chain.getLastIndex() {
 		return nil, fmt.Errorf("the archive has a gap after %s", formatTime(run[len(run)-1].TimeMs))
+	} else if err := l.checkLastChanges(run, timeMs); err != nil {
+		return nil, err
 	}
 	names := slices.Clone(run)
 	if base != nil {
@@ -110,6 +112,20 @@ func (l *Listing) readTimeline(t *timeline, base *wire.ObjectName, timeMs int64)
 		return nil, ErrNotCreated
 	}
 	return state, nil
+}
+
+// checkLastChanges fails if the state at timeMs may have changes that follow run, and that the document's deletion has erased.
+func (l *Listing) checkLastChanges(run chain, timeMs int64) error {
+	last := run[len(run)-1]
+	// A segment that has only parts of a change has no time.
+	lastTimeMs := slices.MaxFunc(run, func(a, b *wire.ObjectName) int { return cmp.Compare(a.TimeMs, b.TimeMs) }).TimeMs
+	for _, name := range l.names {
+		if name.Kind == wire.ObjectKind_OBJECT_KIND_TOMBSTONE && name.HistoryId == last.HistoryId && name.LastIndex > last.LastIndex && timeMs > lastTimeMs {
+			return fmt.Errorf("it was deleted at seq %d, before the upload of its last changes: the archive has its states until %s",
+				name.LastSeq, formatTime(lastTimeMs))
+		}
+	}
+	return nil
 }
 
 func (s *State) addEntries(segments []*wire.ArchiveObject, timeMs int64) error {

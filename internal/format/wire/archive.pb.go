@@ -137,7 +137,7 @@ type ObjectName struct {
 	Kind       ObjectKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=bivane.wire.v1.ObjectKind" json:"kind,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	HistoryId  uint64                 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// An inclusive range of log indexes.
+	// An inclusive range of log indexes. A tombstone has the index and seq of the last change if that was not yet archived.
 	FirstIndex uint64 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	LastIndex  uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The time of the last change, or 0 if that is unknown.

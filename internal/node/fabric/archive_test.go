@@ -402,6 +402,59 @@ func TestDeletionHidesTheHistoryAndErasesItLater(t *testing.T) {
 	}
 }
 
+func TestDeletionWaitsForTheUploadOfALargeChange(t *testing.T) {
+	c, snapshot := newArchivingCluster(t, longRetention), strings.Repeat("s", 20<<20)
+	c.appendEdits(0, 1, "a")
+	c.writeSnapshot(1, snapshot)
+	c.appendEdits(0, 2, "b")
+	beforeMs := c.getWallTimeMs()
+	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}).Error)
+	c.RunFor(10 * time.Second)
+	_, restored := c.readRestored(beforeMs)
+	require.True(t, slices.Equal([]string{snapshot, "b"}, restored))
+}
+
+func TestRestoreReportsChangesThatADeletionErasedBeforeTheirUpload(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Minute)
+	c.Objects.Faults.Lost = 1
+	c.appendEdits(0, 2, "b")
+	beforeMs := c.getWallTimeMs()
+	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}).Error)
+	c.RunFor(time.Minute)
+	c.Objects.Faults.Lost = 0
+	c.RunFor(time.Minute)
+
+	failures := c.restoreArchive(c.Objects, beforeMs, "undo/")
+	require.Len(t, failures, 1)
+	_, suggested, _ := strings.Cut(failures[0], "deleted at seq 2, before the upload of its last changes: the archive has its states until ")
+	lastTime, err := time.Parse(time.RFC3339, suggested)
+	require.NoError(t, err, failures[0])
+	c.requireRestored(lastTime.UnixMilli(), "a")
+}
+
+func TestSizeOfAMoveIncludesReplacedEditsUntilTheyAreArchived(t *testing.T) {
+	const editBytes = 1 << 20
+	c := newArchivingCluster(t, longRetention)
+	getSizeBytes := func() (sizeBytes uint64) {
+		for _, node := range c.listHolders() {
+			node.Do(func() {
+				sizeBytes = max(sizeBytes, getFabric(node).Engine().Load(location.DocumentKey(documentID)).StateMachine().SizeBytes())
+			})
+		}
+		return sizeBytes
+	}
+	c.Objects.Faults.Lost = 1
+	c.appendEdits(0, 1, strings.Repeat("a", editBytes))
+	c.writeSnapshot(1, "")
+	c.RunFor(time.Minute)
+	require.InEpsilon(t, editBytes, getSizeBytes(), 0.01)
+	c.Objects.Faults.Lost = 0
+	c.RunFor(5 * time.Minute)
+	require.Less(t, getSizeBytes(), uint64(1000))
+}
+
 func TestTombstoneOutlastsAnOutageAndRestarts(t *testing.T) {
 	c := newArchivingCluster(t, longRetention)
 	c.appendEdits(0, 1, "a")

@@ -98,7 +98,9 @@ func (w wiring) serveDocument(
 	case *wire.Request_Relocate:
 		w.repairer.RelocateReplica(replica, operation.Relocate, reply)
 	case *wire.Request_Delete:
-		w.migrator.AwaitMoveEnd(replica, func() { w.preemptAndDelete(replica, request.RequestId, reply) })
+		w.archive.Uploader.PrepareDeletion(replica, split, func() {
+			w.migrator.AwaitMoveEnd(replica, func() { w.preemptAndDelete(replica, request.RequestId, reply) })
+		})
 	default:
 		reply(newUnknownOperation())
 	}
