@@ -192,6 +192,14 @@ groups:
           summary: "The history of a document has lost edits during an outage of the archive."
           runbook: docs/operations/runbooks.md#bivanearchivegap
 
+      - alert: BivaneArchiveStopped
+        expr: bivane_archivers == 0 and max_over_time(bivane_archivers[1d]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster has no archiver left, so nothing is archived."
+          runbook: docs/operations/runbooks.md#bivanearchivestopped
+
       - alert: BivaneCertificateExpiring
         expr: bivane_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         for: 10m

@@ -358,6 +358,8 @@ tests:
       - { series: 'bivane_archive_oldest_unarchived_age_seconds{job="bivane", instance="a"}', values: "0+60x70" }
       - { series: 'bivane_archive_interval_seconds{job="bivane", instance="a"}', values: "300x70" }
       - { series: 'bivane_archive_gaps_total{job="bivane", instance="a"}', values: "0x30 1x40" }
+      - { series: 'bivane_archivers{job="bivane", instance="a"}', values: "2x50 0x20" }
+      - { series: 'bivane_archivers{job="bivane", instance="without-archive"}', values: "0x70" }
     promql_expr_test:
       - { expr: 'ALERTS{alertname=~"BivaneArchive.*"}', eval_time: 9m, exp_samples: [] }
     alert_rule_test:
@@ -375,3 +377,10 @@ tests:
             exp_annotations:
               summary: "The history of a document has lost edits during an outage of the archive."
               runbook: docs/operations/runbooks.md#bivanearchivegap
+      - alertname: BivaneArchiveStopped
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { job: bivane, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The cluster has no archiver left, so nothing is archived."
+              runbook: docs/operations/runbooks.md#bivanearchivestopped

@@ -36,6 +36,7 @@ A snapshot erased the edits that it replaced, with their authors. A backup file 
 ## Limits that remain
 
 - Marks do not name the bucket, so an emptied or replaced bucket is not filled again.
+- The removal of the last archiver ends the archive. Seed 1799559690 of the simulator showed that nothing reported this, so it has an alert now.
 - An owner with a fast clock leaves its documents' times ahead until real time has caught up.
 - A low disk frees unarchived edits only at a document's next snapshot.
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/bivane/fabric/internal/archive"
@@ -34,7 +35,11 @@ func (c *cluster) getArchiveConfig(node *world.Node) archive.Config {
 
 // checkArchive reads the store itself, because a request would make an owner upload what is pending.
 func (c *cluster) checkArchive() {
-	if !c.config.hasArchive || c.hasEnded() {
+	// The removal of the last archiver ends the archive, also if a replacement joins later.
+	archivers := c.listNodes(func(node *world.Node) bool {
+		return c.getArchiveConfig(node).Store != nil && !c.machines[node.Index].isRemoved && !strings.HasPrefix(node.Self.Site, replacementSitePrefix)
+	})
+	if len(archivers) == 0 || c.hasEnded() {
 		return
 	}
 	first := c.listNodes((*world.Node).IsRunning)[0]

@@ -11,6 +11,8 @@ import (
 	"github.com/bivane/fabric/internal/operations"
 )
 
+const replacementSitePrefix = "new"
+
 // nodeRemovals holds the faults that take a node out of the cluster.
 var nodeRemovals = []weighted[fault]{
 	{2, fault{"graceful_removal", (*injector).removeGracefully}},
@@ -204,7 +206,7 @@ func (c *cluster) addReplacements(leaving []*world.Node) {
 	for _, node := range leaving {
 		remaining := c.listRemainingNodes(leaving)
 		if count := c.countFailureDomains(remaining); count < c.config.fabric.ReplicaCount && count < c.countFailureDomains(append(remaining, node)) {
-			site := fmt.Sprint("new", len(c.Nodes()), "-")
+			site := fmt.Sprint(replacementSitePrefix, len(c.Nodes()), "-")
 			c.AddSite(site, c.GetSiteIndex(node))
 			replacement := c.startNode(site+"1", site)
 			c.tracef("FAULT %s replaces %s", replacement, node)
