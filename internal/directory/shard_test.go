@@ -93,3 +93,21 @@ func TestReplayAfterARestartChangesNothing(t *testing.T) {
 		require.Equal(t, shard.RecordCount(), restarted.RecordCount(), "seed %d", seed)
 	}
 }
+
+func TestBatchFindsTheSameRecordsByReadsAndByAScan(t *testing.T) {
+	const recordCount = 10 * scannedPerRead
+	shard := newFollowerShard(t)
+	for index := range uint64(recordCount) {
+		shard.applyCommand(&wire.ShardCommand{Create: newGroup(fmt.Sprint(2*index), index+1, 1)})
+	}
+	for _, itemCount := range []int{5, 2 * recordCount} {
+		var items []*wire.KnownConfiguration
+		for index := range itemCount {
+			items = append(items, &wire.KnownConfiguration{Key: location.DocumentKey(fmt.Sprint(index))})
+		}
+		records := shard.findRecords(items)
+		for index, item := range items {
+			require.EqualValues(t, (1-index%2)*(index/2+1), records[item.Key].GetConfiguration().GetGroupId(), item.Key)
+		}
+	}
+}
