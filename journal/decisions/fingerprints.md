@@ -15,7 +15,7 @@ Rule 12. The restarted node sends each peer a 16-byte fingerprint of every close
 | One stream for each peer | Pages that wait for all peers | A silent peer delays only the replicas that it shares |
 | A stored mark of 16 bytes | No write at all | The next planned restart must know which replicas had recovered (rule 7) |
 | | A list of the unrecovered replicas in the stop's record | A dormant replica that starts after the stop is in no list, and would count as recovered |
-| The home shard's existing batch read, in ring order | Fingerprints for the shard too | The batch read already handles revived shards and void disks. The shard's reads of its store would remain |
+| The home shard's existing batch read, in ring order | Fingerprints for the shard too | The batch read already handles revived shards and void disks. The shard's reads of its store would remain. A batch with over a 32nd of the shard's keys now takes one scan |
 | A fingerprint for each replica | Digests of ranges | With 2% of the documents open, most ranges differ |
 
 ## What the model found
@@ -28,6 +28,7 @@ An owner that resumes its term after equal answers loses an edit in 16 steps. Th
 
 - A replica that was loaded during the exchange was at first left to its own survey. A campaign loads it, so that survey saw the new term and spent its vote, and the write took 198 ms instead of under 100. It now recovers by the earlier answers.
 - A survey at first replaced the exchange wherever a member held no stop token. After nodes have stopped one after the other, that is every replica of the last one.
+- The marks were first stored with the node's own metadata, in which one damaged block keeps a node down. That made it 3 MB larger.
 - The simulator's monitor reported a recovery without one voter in 1 of 200 seeds. The voter had answered: two peers can get equal batches with one call ID, and a duplicated frame took the other's.
 
 ## Tests

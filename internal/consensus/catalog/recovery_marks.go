@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
-
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 )
@@ -11,9 +9,6 @@ import (
 // state, the catalog stores a mark of 16 bytes, and sets those fields whenever it decodes the state. The next boot reads the
 // marks, because a replica resumes by a stop token only if it had recovered (rule 7), and then deletes them.
 
-// RecoveryMarkPrefix and a sequence number are the name in disk.TableNode of the wire.RecoveryMarks of one turn.
-const RecoveryMarkPrefix = "recovered/"
-
 type recoveryMarks struct {
 	// earlierBootID is the boot whose marks were stored at the start of this one.
 	earlierBootID uint64
@@ -21,13 +16,9 @@ type recoveryMarks struct {
 	writeCount    uint64
 }
 
-func makeMarkBounds() (start, end []byte) {
-	return disk.TableNode.Key(RecoveryMarkPrefix), disk.TableNode.Key(RecoveryMarkPrefix + "\xff")
-}
-
 // loadMarks follows the loading of the entries.
 func (c *Catalog) loadMarks() {
-	start, end := makeMarkBounds()
+	start, end := disk.TableRecoveryMarks.Bounds()
 	c.env.Disk.Scan(start, end, func(_, value []byte) bool {
 		marks := disk.Decode[wire.RecoveryMarks](value)
 		c.marks.earlierBootID = marks.BootId
@@ -46,7 +37,7 @@ func (c *Catalog) loadMarks() {
 // deleteMarks costs the marked replicas only their resumption by a stop token.
 func (c *Catalog) deleteMarks() {
 	c.marks.unwritten = nil
-	c.env.Disk.DeleteRange(makeMarkBounds())
+	c.env.Disk.DeleteRange(disk.TableRecoveryMarks.Bounds())
 }
 
 // applyMark sets the fields of state that the mark of its entry e stands for.
@@ -84,7 +75,7 @@ func (c *Catalog) MarkRecoveredByFingerprint(fingerprint Fingerprint) bool {
 func (c *Catalog) Flush() {
 	if c.marks.unwritten != nil {
 		c.marks.writeCount++
-		c.env.Disk.Set(binary.BigEndian.AppendUint64(disk.TableNode.Key(RecoveryMarkPrefix), c.marks.writeCount), disk.Encode(c.marks.unwritten))
+		c.env.Disk.Set(disk.TableRecoveryMarks.NumericKey(c.marks.writeCount), disk.Encode(c.marks.unwritten))
 		c.marks.unwritten = nil
 	}
 }

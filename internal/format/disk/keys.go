@@ -52,6 +52,8 @@ const (
 	TableRetainedCopy Table = 'k'
 	// TableReplicaState maps a group key to a ReplicaState.
 	TableReplicaState Table = 'm'
+	// TableRecoveryMarks maps a sequence number to the RecoveryMarks of one turn. Release 0.3.0 never has any.
+	TableRecoveryMarks Table = 'n'
 	// TableReplicaData maps a storage ID and a suffix to a log entry or a state machine value.
 	TableReplicaData Table = 'r'
 	// TableUnarchivedTombstone maps a deleted document's key to the wire.ObjectName of its tombstone, until the archive has that.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/invariant"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
@@ -139,6 +140,22 @@ func TestPlannedRestartResumesAReplicaThatRecoveredByItsFingerprint(t *testing.T
 	s.writeAt("B")
 	require.Equal(t, "ABC", s.getMemberSites())
 	s.healAndVerify()
+}
+
+func TestDamagedRecoveryMarksCostNoReplica(t *testing.T) {
+	s := newSyncedClosedScript(t)
+	node := s.getNode("B")
+	s.restartNodes(node)
+	s.runUntil(func() bool { return !s.isRecovering("B") })
+	s.closeDocument()
+	markKey, bootID := disk.TableRecoveryMarks.NumericKey(1), node.Environment().BootID
+	_, isStored := node.Disk.Synced().Get(markKey)
+	require.True(t, isStored)
+	node.Disk.InjectDamage(disk.NewPointRange(markKey))
+	node.Disk.Scrub()
+	s.runUntil(func() bool { return node.IsRunning() && node.Environment().BootID != bootID && !s.isRecovering("B") })
+	s.healAndVerify()
+	require.Equal(t, "ABC", s.getMemberSites())
 }
 
 // The mark is of the boot before the one that stopped.

@@ -112,8 +112,8 @@ func (b *bootHistory) decodeReplica(storeKey, value []byte) (key string, state *
 func (b *bootHistory) Set(storeKey, value []byte) {
 	b.Store.Set(storeKey, value)
 	table := disk.Table(storeKey[0])
-	if table == disk.TableNode && b.isAlive() {
-		b.checkRecoveryMarks(storeKey, value)
+	if table == disk.TableRecoveryMarks && b.isAlive() {
+		b.checkRecoveryMarks(disk.Decode[wire.RecoveryMarks](value))
 	}
 	if table == disk.TableQuarantined && b.isAlive() {
 		b.noteQuarantine(storeKey, disk.Decode[wire.ReplicaState](value))

@@ -1,12 +1,9 @@
 package invariant
 
 import (
-	"bytes"
 	"slices"
 
-	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/raft"
-	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -28,13 +25,10 @@ func (b *bootHistory) noteMatches(answered namedCall, matches []wire.Fingerprint
 	}
 }
 
-// checkRecoveryMarks checks each recovery by a fingerprint, if storeKey is that of wire.RecoveryMarks. Such a replica has no
-// minimum, so its own log must have everything that was committed before the boot (I8).
-func (b *bootHistory) checkRecoveryMarks(storeKey, value []byte) {
-	if !bytes.HasPrefix(storeKey, disk.TableNode.Key(catalog.RecoveryMarkPrefix)) {
-		return
-	}
-	for _, position := range disk.Decode[wire.RecoveryMarks](value).Positions {
+// checkRecoveryMarks checks each recovery by a fingerprint. Such a replica has no minimum, so its own log must have
+// everything that was committed before the boot (I8).
+func (b *bootHistory) checkRecoveryMarks(marks *wire.RecoveryMarks) {
+	for _, position := range marks.Positions {
 		key := b.keysByPosition[position]
 		state := ReadState(b.written, key)
 		// The replica may have been written or removed since, in the same turn.
