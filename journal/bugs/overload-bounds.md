@@ -37,3 +37,8 @@ about 84% of the capacity against a bound of 85%. One misses the later latency i
 made the counts eleven and two, and seed 1 was among them. The bounds are unchanged. For `creations` the test now requires a seed that
 meets all of them, allows the other seeds only the known miss, and expects one to show it. Seed 1 must reach 80% of the capacity; seeds 4 and 6 reach
 only 64% and 70%, as they do at 990357c9. `repair` briefly had the same rule. Its seed 1 meets every bound again, so the test requires that, as before.
+
+## Reads that a gateway has started
+
+With two nodes at the site, `reads` fell to 776 a second of a capacity of 914. A node refused its peer's requests whenever its own gateway's queue was 1 s long, although they pass that queue and had already
+waited in their own. They are now refused only from 2 s. Seeds 1 and 2 went from 776 and 987 to 880 and 886, and the other four seeds, with one node, did not change.

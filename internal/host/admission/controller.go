@@ -85,11 +85,21 @@ func New(config Config) *Controller {
 // Admit decides on a new request that will hold sizeBytes of memory. If it is admitted, the caller
 // must Release those bytes. Otherwise the sender should wait for retryAfter.
 func (c *Controller) Admit(class Class, sizeBytes int) (retryAfter time.Duration, isAdmitted bool) {
+	return c.admitRequest(class, sizeBytes, 0)
+}
+
+// AdmitStarted is Admit for a request that a gateway has started. It passes the requests that PaceStart holds here, and its
+// refusal would waste its own wait. So their wait refuses it only beyond the MaxDelay at which this node's gateway refuses.
+func (c *Controller) AdmitStarted(class Class, sizeBytes int) (retryAfter time.Duration, isAdmitted bool) {
+	return c.admitRequest(class, sizeBytes, MaxDelay)
+}
+
+func (c *Controller) admitRequest(class Class, sizeBytes int, ignoredStartWait time.Duration) (retryAfter time.Duration, isAdmitted bool) {
 	now := c.config.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// An admitted request first waits in its own class, and its commit or confirmation then waits in Control.
-	wait := c.getWait(class, now) + c.getWait(Control, now)
+	wait := max(c.getQueueWait(class, now), c.getStartWait(class, now)-ignoredStartWait) + c.getWait(Control, now)
 	if class != Control && (wait >= MaxDelay || !c.memory.canHold(class, sizeBytes)) {
 		c.refusalCounts[class]++
 		if class <= Read {

@@ -56,12 +56,16 @@ func (c *Controller) sampleDelay(now time.Duration) {
 	c.shares.peakDelay = max(c.shares.peakDelay, delay, c.clientDelays[Edit])
 }
 
-// getWait returns the age of the oldest queued event of class.
-func (c *Controller) getWait(class Class, now time.Duration) time.Duration {
+// getQueueWait returns the age of the oldest queued event of class.
+func (c *Controller) getQueueWait(class Class, now time.Duration) time.Duration {
 	if c.events.Len(class) == 0 {
-		return c.getStartWait(class, now)
+		return 0
 	}
-	return max(c.getStartWait(class, now), now-c.events.Peek(class).postedAt)
+	return now - c.events.Peek(class).postedAt
+}
+
+func (c *Controller) getWait(class Class, now time.Duration) time.Duration {
+	return max(c.getStartWait(class, now), c.getQueueWait(class, now))
 }
 
 func (c *Controller) getDelay(class Class, now time.Duration) time.Duration {

@@ -57,3 +57,20 @@ func TestWaitOfClientInputMakesTheNodeBusyAndRefusesNothing(t *testing.T) {
 	require.Zero(t, loop.GetDelay(admission.Control))
 	require.True(t, loop.isAdmitted(admission.Edit, 0))
 }
+
+func TestGatewayRefusesBeforeAStartedRequestIsRefused(t *testing.T) {
+	loop := newTestLoop()
+	holdUntil := func(isDone func() bool) {
+		for !isDone() {
+			loop.PaceStart(admission.Read, func() bool { return true })
+		}
+	}
+	isStartedAdmitted := func() bool {
+		_, isAdmitted := loop.AdmitStarted(admission.Read, 0)
+		return isAdmitted
+	}
+	holdUntil(func() bool { return !loop.isAdmitted(admission.Read, 0) })
+	require.True(t, isStartedAdmitted())
+	holdUntil(func() bool { return !isStartedAdmitted() })
+	require.Equal(t, 2*admission.MaxDelay, loop.GetStartWait(admission.Read))
+}

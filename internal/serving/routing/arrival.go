@@ -92,7 +92,7 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	class, tenant := ClassifyRequest(request), admission.Tenant(request.Tenant)
 	retryAfter, isAdmitted := r.env.Admission.CheckShare(tenant, class)
 	if isAdmitted {
-		retryAfter, isAdmitted = r.env.Admission.Admit(class, sizeBytes+requestOverheadBytes)
+		retryAfter, isAdmitted = r.env.Admission.AdmitStarted(class, sizeBytes+requestOverheadBytes)
 	}
 	if !isAdmitted {
 		refusal := wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "node %q admits no more requests of class %q", r.env.Self.Name, class)
