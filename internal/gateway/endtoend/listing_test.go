@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,6 +38,12 @@ func TestListingAndFeedOverHTTP(t *testing.T) {
 	require.ElementsMatch(t, []string{"team-7", "team-7/a", "team-7/b"}, listIDs(first, "changes"))
 	path := fmt.Sprint("GET /v1/changes?prefix=team-7&cursor=", first.fields["cursor"])
 	requireReply(t, other, path, "", 200, `{"changes": []}`)
+
+	var polls sync.WaitGroup
+	for range 12 {
+		polls.Go(func() { requireReply(t, other, path+"&wait_s=6", "", 200, `{"changes": []}`) })
+	}
+	polls.Wait()
 
 	deletion, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, node.ClientURL+"/v1/docs/team-7%2Fa", nil)
 	require.NoError(t, err)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -69,18 +70,26 @@ func (c *call) readChanges() *protocol.Error {
 		return c.query.failure
 	}
 	waitUntil := c.receivedAt.Add(time.Duration(min(waitSeconds, maxWaitSeconds)) * time.Second)
+	var page *protocol.ChangePage
 	for {
 		request, _ := convert.NewChangesRequest(c.target.DocumentID, cursor)
 		response, failure := c.submitRequest(request)
-		if failure != nil {
+		if failure == nil {
+			page = convert.ChangePage(response.SummaryPage)
+			cursor = page.Cursor
+		}
+		// A request that waits anyway skips a poll for which the node has no capacity.
+		if failure != nil && failure.Code != protocol.CodeOverloaded {
 			return failure
 		}
-		page := convert.ChangePage(response.SummaryPage)
-		if len(page.Changes) > 0 || page.More || !c.waitForNextPoll(waitUntil) {
+		if len(page.GetChanges()) > 0 || page.GetMore() || !c.waitForNextPoll(waitUntil) {
+			if page == nil {
+				return failure
+			}
 			writeJSON(c.response, http.StatusOK, page.ToJSON())
 			return nil
 		}
-		cursor, c.receivedAt = page.Cursor, time.Now()
+		c.receivedAt = time.Now()
 	}
 }
 
@@ -91,7 +100,7 @@ func (c *call) waitForNextPoll(waitUntil time.Time) bool {
 		return false
 	}
 	select {
-	case <-time.After(min(remaining, protocol.ChangePollInterval)):
+	case <-time.After(min(remaining, protocol.ChangePollInterval-rand.N(protocol.ChangePollInterval/4))):
 		_, failure := c.config.Verifier.AuthorizePrefix(auth.GetBearerToken(c.request), c.target.DocumentID, auth.Read)
 		return failure == nil && !c.config.IsStopping()
 	case <-c.request.Context().Done():
