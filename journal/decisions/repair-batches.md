@@ -29,7 +29,7 @@ A single repair is a batch of one: `reservationBatcher` merges reservations, and
 | The owner of a home shard verifies updates, and the others store them unread | In the profile, 245 fell to 60 | |
 | A state is stored once in a turn, records share their nodes, no announcements of a move's steps, and the resident catalog | 1,375 with the row above, and 1,145 without the audits that the benchmark's own scrapes caused | 2,160 a second |
 | No announcement at all, and a close at once | No measurable change | A repair has 22 messages in the simulator |
-| The second chunk of a return is charged by its size, and small states skip the question what the member has retained | | In the simulator, 512 returns a second became about 4,000. Before it, a return cost 3,680 µs |
+| The second chunk of a return is charged by its size, and small states skip the question what the member has retained | | In the simulator, 512 returns a second became about 4,000. On real nodes, a return fell from 3,680 to 1,380 µs, and 15,800 took 10.9 s (one run each, on shared cores) |
 | A wake ends when the repair has started, and such repairs run in the background too | | In the simulator, an empty disk refills at over 3,600 a second instead of 1,400 |
 | Documents without subscribers wait in ring order | | `destroy-stored` ended after 50 and 59 s instead of 68 |
 
