@@ -16,10 +16,11 @@ const typistCommandName = "typist"
 func newOverloadCommand() *cobra.Command {
 	options := &overload.Options{}
 	command := &cobra.Command{
-		Use:   "overload edits|opens|creations|reads|crowd|compaction|backup|restore|repair|import|erasure|storage",
+		Use:   "overload edits|opens|creations|reads|crowd|presence|compaction|backup|restore|repair|import|erasure|storage",
 		Short: "Overload one node of a small cluster, beside a typist on another document",
 		Long: "Start three nodes and load the first. \"edits\", \"opens\", \"creations\" and \"reads\" measure its capacity and then\n" +
-			"offer a multiple of it. In \"crowd\", all clients open one document of 600 KB at once. \"compaction\" compacts a Yjs\n" +
+			"offer a multiple of it. In \"crowd\", all clients open one document of 600 KB at once. In \"presence\", they are\n" +
+			"its viewers and all set their presence at once. \"compaction\" compacts a Yjs\n" +
 			"document of 49 MB. The remaining loads work on stored documents of 50 KB, of which one in 500 has 20 MB: \"repair\"\n" +
 			"sends them to an emptied follower, \"import\" moves them to the node, \"erasure\" deletes 20 a second, and \"storage\"\n" +
 			"keeps the store compacting with writes of 10 MB/s.",

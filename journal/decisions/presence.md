@@ -50,3 +50,5 @@ in the first 2 s, which was 10 to 16 ms without the crowd. Each cell is one run 
 
 The peak memory was 217 and 256 MiB, and no run had a failover. We first blamed the socket readers for all of the delay, and tried two dispatchers before a profile
 showed the listing, which took half of the node's CPU time. When the 10,000 y-websocket writers leave together, the p99 is still 170 ms.
+
+`bivane-bench overload presence --clients 10000` repeats the burst, with `--interface yjs` for y-websocket.

@@ -38,6 +38,10 @@ A prompt node has idle time, so the heaviest tenant gets far less than the satur
 - A tenant below a tenth of a core has none, so a node that many tenants load evenly keeps its capacity. Ten tenants that flood together are an ordinary overload.
 - The limit does not fall while all tenants together use less than a quarter of a core, because the delay then has another cause.
 
+The two floors are in estimated cost, so they protect less on a slow node. In the simulator, a flood through three other sites added 1 ms to another tenant's p99
+at an owner that was 3 times slower than a server's core, 45 ms at 5 times, and 166 ms at 10 times. `TestOwnerLimitsATenantThatFloodsItThroughOtherSites` is the first case.
+Floors in measured CPU time would remove that dependence. They would also cover Yjs patches and compactions, whose decoding is not charged.
+
 ## What has no share
 
 Memory, disk and bandwidth have none. Neither has what precedes a token: TLS handshakes, and native connections that send nothing. A follower cannot limit the replication that it receives.

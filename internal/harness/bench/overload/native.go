@@ -15,10 +15,11 @@ const (
 
 // newClient returns a client that knows only the target, so that no other node takes a part of the load.
 func (r *run) newClient(ctx context.Context) (*client.Client, error) {
-	connected, err := client.New(client.Config{
-		Sites: []client.Site{{Name: r.target.Site, URLs: []string{r.target.ClientURL}}},
-		Token: func(context.Context, string) (string, error) { return r.loadToken, nil },
-	})
+	config := client.Config{Sites: []client.Site{{Name: r.target.Site, URLs: []string{r.target.ClientURL}}}}
+	if r.HasTenants {
+		config.Token = func(context.Context, string) (string, error) { return r.loadToken, nil }
+	}
+	connected, err := client.New(config)
 	if err != nil {
 		return nil, err
 	}

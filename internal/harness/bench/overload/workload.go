@@ -36,6 +36,8 @@ var workloads = map[workloadKey]func(*run, context.Context) (*workload, error){
 	{"crowd", "native"}:     (*run).prepareNativeCrowd,
 	{"crowd", "http"}:       (*run).prepareHTTPCrowd,
 	{"crowd", "yjs"}:        (*run).prepareYjsCrowd,
+	{"presence", "native"}:  (*run).prepareNativePresence,
+	{"presence", "yjs"}:     (*run).prepareYjsPresence,
 	{"compaction", "http"}:  (*run).prepareCompaction,
 	{"backup", "native"}:    (*run).prepareBackup,
 	{"restore", "native"}:   (*run).prepareRestore,

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
+	"github.com/bivane/fabric/internal/host/admission"
+)
+
+const floodingTenant, otherTenant admission.Tenant = 1, 2
+
+// repeatRequest keeps one request of tenant in progress at site, and passes the latency of each success to record.
+func (s *script) repeatRequest(site string, tenant *admission.Tenant, record func(time.Duration)) {
+	request, sentAt := wire.NewLocateRequest(), s.Now()
+	request.Tenant = uint32(*tenant)
+	testbed.ConnectTo(s.getNode(site)).Submit(s.id, request, func(response *wire.Response) {
+		if response.Error == nil {
+			record(s.Now() - sentAt)
+		}
+		s.AfterFunc(time.Millisecond, func() { s.repeatRequest(site, tenant, record) })
+	})
+}
+
+func TestOwnerLimitsATenantThatFloodsItThroughOtherSites(t *testing.T) {
+	const maxAddedDelay = 20 * time.Millisecond
+	s := newScript(t)
+	s.getNode("A").SetCPUSlowdown(3)
+	var latencies []time.Duration
+	tenant, floodCount := floodingTenant, 0
+	measureLatency := func() time.Duration {
+		s.runFor(time.Second)
+		latencies, floodCount = nil, 0
+		s.runFor(3 * time.Second)
+		slices.Sort(latencies)
+		return latencies[len(latencies)*99/100]
+	}
+	s.repeatRequest("B", new(otherTenant), func(latency time.Duration) { latencies = append(latencies, latency) })
+	normalLatency := measureLatency()
+	for range 1000 {
+		for _, site := range []string{"D", "E", "F"} {
+			s.repeatRequest(site, &tenant, func(time.Duration) { floodCount++ })
+		}
+	}
+	limitedLatency := measureLatency()
+	limitedCount := floodCount
+	require.Less(t, limitedLatency-normalLatency, maxAddedDelay)
+
+	tenant = admission.NoTenant
+	require.Greater(t, measureLatency()-normalLatency, maxAddedDelay, "the flood must saturate the owner")
+	require.Greater(t, limitedCount, floodCount/5)
+	require.True(t, s.isOwner("A"))
+}
