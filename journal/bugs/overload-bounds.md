@@ -42,3 +42,8 @@ only 64% and 70%, as they do at 990357c9. `repair` briefly had the same rule. It
 
 With two nodes at the site, `reads` fell to 776 a second of a capacity of 914. A node refused its peer's requests whenever its own gateway's queue was 1 s long, although they pass that queue and had already
 waited in their own. They are now refused only from 2 s. Seeds 1 and 2 went from 776 and 987 to 880 and 886, and the other four seeds, with one node, did not change.
+
+## Reads that were answered in the class Control
+
+Answering a lone empty read in its confirmation's event moved the write to its client ahead of edits. In the load `reads`, the delay of commits rose from about 40 to 300 ms,
+and seed 1 fell to 776 of 914 reads a second. Only opens now take that path, and seed 1 has 1,012. The cost is capacity for empty reads: seeds 3 to 8 had 700 to 1,220 a second, and have 560 to 770, as before the shortcut.

@@ -83,7 +83,9 @@ func (c *confirmer) sendRequest() {
 			d.setVersion(getVersion(response))
 			requested.remaining = getConfirmedSpan(request.GetRead(), response)
 			needed := getConfirmedSpan(readers[0].request.GetRead(), response)
-			if len(readers) == 1 && (needed.isEmpty() && !hasContent(response.Page) || needed.isSmallPage(response.Page, response.Fragment)) {
+			// An open must precede its session's edit. Other empty answers wait in the class Read, where they delay no commit.
+			isEmptyOpen := readers[0].request.GetRead().Subscribe != nil && needed.isEmpty() && !hasContent(response.Page)
+			if len(readers) == 1 && (isEmptyOpen || needed.isSmallPage(response.Page, response.Fragment)) {
 				requested.finish(nil)
 				readers[0].done(response, true)
 				return
