@@ -54,6 +54,8 @@ type connection struct {
 	requests  map[uint32]chan<- *protocol.Response
 	// isLocating is set while the Client checks its location or searches for the nearest site.
 	isLocating bool
+	// wasIdle is set if the connection has failed while no edit or request waited.
+	wasIdle bool
 	// avoidDuration is how long the node has asked the Client to use another site.
 	avoidDuration time.Duration
 	liveness

@@ -148,6 +148,7 @@ func (c *Client) failConnection(conn *connection, cause error) {
 	for _, session := range conn.sessions {
 		idle = idle && len(session.queue.edits) == 0
 	}
+	conn.wasIdle = idle
 	c.dropConnection(cause)
 	code := GetErrorCode(cause)
 	if code == "" || code == protocol.CodeSiteIsolated || code == protocol.CodeUnavailable {

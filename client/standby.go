@@ -94,7 +94,7 @@ func (c *Client) dialStandby(ctx context.Context, k *standbyKeeper, failureCount
 	if baseURL == "" {
 		return nil, errNoStandby
 	}
-	spare, err := c.dialNode(ctx, baseURL, query)
+	spare, err := c.dialOptionalNode(ctx, baseURL, query)
 	if err != nil {
 		return nil, err
 	}
@@ -222,8 +222,9 @@ func (c *Client) reviewStandby(k *standbyKeeper) (isAdopted bool) {
 	}
 	now, conn := readClock(), k.primary
 	delayMs, isDue := standby.ComputeTakeoverDelay(standby.Situation{
-		Primary: describePrimary(conn), HasFailureWarning: now < k.failedUntil, PingAgeMs: convertToMilliseconds(now - conn.pingedAt),
-		RTTMs: convertToMilliseconds(conn.rtt), QueueingDelayMs: convertToMilliseconds(conn.getQueueingDelay(now)),
+		Primary: describePrimary(conn), HasFailureWarning: now < k.failedUntil, IsIdle: conn.wasIdle,
+		PingAgeMs: convertToMilliseconds(now - conn.pingedAt),
+		RTTMs:     convertToMilliseconds(conn.rtt), QueueingDelayMs: convertToMilliseconds(conn.getQueueingDelay(now)),
 	})
 	if !isDue {
 		return false

@@ -56,6 +56,7 @@ func TestStandbyTakesOverWithoutAHandshake(t *testing.T) {
 			f.nodes["london"].WarnStandbys("paris", "paris-1", true)
 		},
 		"isolation": func(_ *testing.T, f *standbyFixture) {
+			f.nodes["london"].WarnStandbys("paris", "paris-1", true)
 			f.nodes["paris"].health.Store(wire.NewError(wire.ErrorCode_ERROR_CODE_SITE_ISOLATED, "no other site answers"))
 			f.nodes["paris"].healthChanges <- struct{}{}
 		},

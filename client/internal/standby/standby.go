@@ -60,15 +60,18 @@ type Situation struct {
 	Primary Primary
 	// HasFailureWarning is set if the standby's node has just called the primary failed.
 	HasFailureWarning bool
+	// IsIdle is set if no edit or request waits.
+	IsIdle bool
 	// These describe a primary that is Pinged.
 	PingAgeMs, RTTMs, QueueingDelayMs float64
 }
 
 // ComputeTakeoverDelay returns after how many milliseconds the standby replaces the primary, unless that answers
 // meanwhile. isDue is false if it does not. A warning alone never suffices: the two nodes may only have lost each other.
+// An idle client needs one, because the standby's node paces them, and so lets the typists of a crowd in first.
 func ComputeTakeoverDelay(s Situation) (delayMs float64, isDue bool) {
 	switch {
-	case s.Primary == Isolated, s.Primary == Lost && s.HasFailureWarning:
+	case s.Primary == Isolated && !s.IsIdle, (s.Primary == Isolated || s.Primary == Lost) && s.HasFailureWarning:
 		return 0, true
 	case s.Primary == Pinged && s.HasFailureWarning:
 		return max(0, 2*s.RTTMs+pongMarginMs+queueingFactor*s.QueueingDelayMs-s.PingAgeMs), true

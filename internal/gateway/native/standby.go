@@ -14,8 +14,8 @@ const (
 	// A node takes standby connections below maxStandbyOccupancy of its limit on connections. Above
 	// minEvictionOccupancy each handshake closes one, so they never keep another client out.
 	maxStandbyOccupancy, minEvictionOccupancy = 0.5, 0.75
-	// The warned clients all open their documents, so a batch is about what a node opens in the pause after it.
-	warningBatchSize, warningBatchPause = 256, 50 * time.Millisecond
+	// The warned clients all open their documents, so a batch is a fraction of what a node opens in the pause after it.
+	warningBatchSize, warningBatchPause = 64, 50 * time.Millisecond
 	// minReportInterval separates the reports about one node that reach the event loop.
 	minReportInterval = 20 * time.Millisecond
 )
@@ -31,7 +31,8 @@ type primaryNode struct{ site, name string }
 
 // standbyGroup holds the standby connections for one node, of which it has at least one.
 type standbyGroup struct {
-	connections map[*connection]struct{}
+	// connections has the time of each one's last report.
+	connections map[*connection]time.Time
 	reportedAt  time.Time
 }
 
@@ -43,7 +44,7 @@ type standbySet struct {
 }
 
 // listConnections requires mutex.
-func (s *standbySet) listConnections(primary primaryNode) map[*connection]struct{} {
+func (s *standbySet) listConnections(primary primaryNode) map[*connection]time.Time {
 	if group := s.byPrimary[primary]; group != nil {
 		return group.connections
 	}
@@ -79,10 +80,10 @@ func (c *connection) handleStandby(standby *protocol.Standby) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.byPrimary[primary] == nil {
-		s.byPrimary[primary] = &standbyGroup{connections: map[*connection]struct{}{}}
+		s.byPrimary[primary] = &standbyGroup{connections: map[*connection]time.Time{}}
 		c.config.Watcher.SetWatched(primary.site, primary.name, true)
 	}
-	s.byPrimary[primary].connections[c] = struct{}{}
+	s.byPrimary[primary].connections[c] = time.Time{}
 	s.count++
 	return nil
 }
@@ -94,7 +95,12 @@ func (c *connection) handleSilenceReport(silenceMs uint32) {
 	}
 	c.standbys.mutex.Lock()
 	defer c.standbys.mutex.Unlock()
-	if group := c.standbys.byPrimary[*c.primary]; group != nil && time.Since(group.reportedAt) >= minReportInterval {
+	if _, isStandby := c.standbys.listConnections(*c.primary)[c]; !isStandby {
+		return
+	}
+	group := c.standbys.byPrimary[*c.primary]
+	group.connections[c] = time.Now()
+	if time.Since(group.reportedAt) >= minReportInterval {
 		group.reportedAt = time.Now()
 		c.config.Watcher.HandleClientReport(c.primary.site, c.primary.name, time.Duration(silenceMs)*time.Millisecond)
 	}
@@ -154,8 +160,10 @@ func (h *Handler) CountStandbys() int {
 // WarnStandbys sends a StandbyWarning to the clients of another node. It may block.
 func (h *Handler) WarnStandbys(site, node string, hasFailed bool) {
 	h.standbys.mutex.Lock()
-	connections := slices.Collect(maps.Keys(h.standbys.listConnections(primaryNode{site, node})))
+	reportTimes := maps.Clone(h.standbys.listConnections(primaryNode{site, node}))
 	h.standbys.mutex.Unlock()
+	// Those who have just reported the silence are waiting for an answer.
+	connections := slices.SortedFunc(maps.Keys(reportTimes), func(a, b *connection) int { return reportTimes[b].Compare(reportTimes[a]) })
 	body := &protocol.ServerMessage_StandbyWarning{StandbyWarning: protocol.StandbyWarning_STANDBY_WARNING_SILENT}
 	if hasFailed {
 		body.StandbyWarning = protocol.StandbyWarning_STANDBY_WARNING_FAILED

@@ -48,11 +48,12 @@ type Watcher struct {
 	// OnWarning, unless it is nil, passes a warning to the node's clients. It does not block.
 	OnWarning func(site, node string, hasFailed bool)
 
-	clock   *host.Clock
-	links   *link.Manager
-	overlay *overlay.Overlay
-	engine  *replication.Engine
-	watched []*watchedPeer
+	clock              *host.Clock
+	links              *link.Manager
+	overlay            *overlay.Overlay
+	engine             *replication.Engine
+	watched            []*watchedPeer
+	nextClientReportAt time.Duration
 	// probeTimer is pending while watched is not empty, and warningTimer while a silence is too short for a warning.
 	probeTimer, warningTimer *host.Timer
 }
@@ -112,7 +113,11 @@ func (w *Watcher) HandleClientReport(site, node string, silence time.Duration) {
 	peer := w.watched[index]
 	if silence = min(silence, timeouts.ClientSilence); peer.GetTimeSinceRoundTrip() >= silence && !peer.IsUnderLoad() {
 		peer.ConfirmSilence(silence + timeouts.ProbeDelay)
-		w.reportSilence(peer, silence)
+		// A report to the voters visits every loaded replica, and clients must not cause many.
+		if now := w.clock.Now(); now >= w.nextClientReportAt && !w.wasJustReported(peer) {
+			w.nextClientReportAt = now + timeouts.ProbeStep
+			w.reportSilence(peer, silence)
+		}
 	}
 }
 

@@ -45,6 +45,8 @@ export interface Situation {
   primary: PrimaryState;
   /** The standby's node has just called the primary failed. */
   hasFailureWarning: boolean;
+  /** No edit or request waits. */
+  isIdle: boolean;
   pingAgeMs: number;
   rttMs: number;
   queueingDelayMs: number;
@@ -53,10 +55,12 @@ export interface Situation {
 /**
  * Returns after how many milliseconds the standby replaces the primary unless that answers, or undefined
  * if it does not. A warning alone never suffices: the two nodes may only have lost each other.
+ * An idle client needs one, because the standby's node paces them, and so lets the typists of a crowd in first.
  */
 export function computeTakeoverDelayMs(situation: Situation): number | undefined {
-  const { primary, hasFailureWarning, pingAgeMs, rttMs, queueingDelayMs } = situation;
-  if (primary === "isolated" || (primary === "lost" && hasFailureWarning)) return 0;
+  const { primary, hasFailureWarning, isIdle, pingAgeMs, rttMs, queueingDelayMs } = situation;
+  if (primary === "isolated" && !isIdle) return 0;
+  if ((primary === "isolated" || primary === "lost") && hasFailureWarning) return 0;
   if (primary !== "pinged" || !hasFailureWarning) return undefined;
   return Math.max(0, 2 * rttMs + PONG_MARGIN_MS + QUEUEING_FACTOR * queueingDelayMs - pingAgeMs);
 }

@@ -133,7 +133,14 @@ export class StandbyKeeper {
     if (!spare || spare.closeReason || !primary || this.successor) return;
     const { pingAgeMs = 0, rttMs, queueingDelayMs } = this.primary.liveness!;
     const hasFailureWarning = performance.now() < this.failedUntil;
-    const situation = { primary, hasFailureWarning, pingAgeMs, rttMs, queueingDelayMs };
+    const situation = {
+      primary,
+      hasFailureWarning,
+      isIdle: this.primary.wasIdle,
+      pingAgeMs,
+      rttMs,
+      queueingDelayMs,
+    };
     const delayMs = computeTakeoverDelayMs(situation);
     if (delayMs === 0) {
       spare.endStandby();

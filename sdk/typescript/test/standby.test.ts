@@ -34,7 +34,13 @@ test.each(siteChoices)("chooses the standby site as Go does: $name", (vector) =>
 });
 
 test.each(takeovers)("decides a takeover as Go does: $name", (vector) => {
-  const defaults = { hasFailureWarning: false, pingAgeMs: 0, rttMs: 0, queueingDelayMs: 0 };
+  const defaults = {
+    hasFailureWarning: false,
+    isIdle: false,
+    pingAgeMs: 0,
+    rttMs: 0,
+    queueingDelayMs: 0,
+  };
   expect(computeTakeoverDelayMs({ ...defaults, ...vector })).toBe(vector.expectedDelayMs);
 });
 
