@@ -54,7 +54,8 @@ func (r *Replica) NoteControlEntry(index uint64) {
 // never lacks a command that its sender still needs.
 func (r *Replica) NoteReplacedEntries(indexes []uint64, successorIndex uint64) {
 	state, firstIndex := r.state, getFirstIndex(r.state)
-	if !r.truncateRaftLog(successorIndex) {
+	// Release 0.3.0 panics at a control index before the start of Raft's log. The entries then stay until a truncation.
+	if !r.engine.env.ClusterVersion.IsFinalized() || !r.truncateRaftLog(successorIndex) {
 		return
 	}
 	state.FirstIndex = firstIndex

@@ -215,6 +215,24 @@ func TestMoveTransfersNoReplacedSnapshot(t *testing.T) {
 	c.checkSnapshotAndEdits(snapshot, edits[1])
 }
 
+func TestReplacedSnapshotsLeaveAStateThatThePreviousReleaseCanApply(t *testing.T) {
+	t.Parallel()
+	c := startSites(&cluster{t: t, startsUnfinalized: true}, 3, farRTT)
+	c.appendEdits(0, 1, "a")
+	c.appendEdits(0, 2, "b")
+	for seed := range byte(4) {
+		snapshot := makeLargeSnapshot(1, seed)
+		snapshot.Data = snapshot.Data[:1<<20]
+		c.startSnapshots(0, snapshot)()
+	}
+	for _, node := range c.listHolders() {
+		state := getFabric(node).Engine().Catalog().FindState(location.DocumentKey(documentID))
+		for _, index := range state.ControlIndexes {
+			require.Greater(t, index, state.TruncatedIndex)
+		}
+	}
+}
+
 func TestDocumentIsWritableWhileBothFollowersAwaitATransfer(t *testing.T) {
 	c, _ := startTransferCluster(t, 512<<10, 1, 1)
 	replicas := c.listRankedReplicas()
