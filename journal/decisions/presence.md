@@ -52,3 +52,5 @@ The peak memory was 217 and 256 MiB, and no run had a failover. We first blamed 
 showed the listing, which took half of the node's CPU time. When the 10,000 y-websocket writers leave together, the p99 is still 170 ms.
 
 `bivane-bench overload presence --clients 10000` repeats the burst, with `--interface yjs` for y-websocket.
+With one processor, the typist's p99 over 10 s was 15 and 17 ms beside native viewers, against 14 and 11 without them. y-websocket clients echo every state, and took 0.93 cores with a p99 of 44 ms.
+A room's rate now falls with the node's delay, which gave 0.44 and 0.73 cores, and 33 and 36 ms. That still misses the goal of 10 ms above normal.

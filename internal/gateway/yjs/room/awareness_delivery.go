@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/yjs"
 	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/broadcast"
 )
 
@@ -20,6 +21,8 @@ type awarenessDelivery struct {
 	timer *time.Timer
 	// now is the time of the current slice since processStart.
 	now time.Duration
+	// pacedNow is the clock of log. It runs slower while the node is short of CPU time, which lowers the rate of a crowd.
+	pacedNow time.Duration
 }
 
 // encodedAwareness is one entry of an awareness update.
@@ -45,8 +48,11 @@ func (r *room) publishAwareness(changes []yprotocol.AwarenessChange) {
 // deliverAwareness follows each change of the log.
 func (r *room) deliverAwareness() {
 	d := &r.delivery
-	d.now = time.Since(processStart)
-	switch delay, hasMore := d.log.Deliver(d.now, awarenessSliceBytes); {
+	now := time.Since(processStart)
+	slowdown := float64(r.handler.config.Gate.GetInterval(admission.Read, time.Second)) / float64(time.Second)
+	d.now, d.pacedNow = now, d.pacedNow+time.Duration(float64(now-d.now)/slowdown)
+	delay, hasMore := d.log.Deliver(d.pacedNow, awarenessSliceBytes)
+	switch delay = time.Duration(float64(delay) * slowdown); {
 	case !hasMore:
 	case d.timer == nil:
 		d.timer = time.AfterFunc(delay, func() { r.inbox.updateEvents(func(*events) {}) })
