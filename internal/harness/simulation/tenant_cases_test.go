@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -27,9 +29,18 @@ func (s *script) repeatRequest(site string, tenant *admission.Tenant, record fun
 }
 
 func TestOwnerLimitsATenantThatFloodsItThroughOtherSites(t *testing.T) {
+	require.NoError(t, checkFloodedOwner(t, 3))
+}
+
+func TestVerySlowOwnerLimitsATenantThatFloodsIt(t *testing.T) {
+	knownbug.ExpectFailure(t, checkFloodedOwner(t, 10))
+}
+
+// checkFloodedOwner returns an error if a flood, which enters at idle sites, delays another tenant's requests.
+func checkFloodedOwner(t *testing.T, cpuSlowdown float64) (symptom error) {
 	const maxAddedDelay = 20 * time.Millisecond
 	s := newScript(t)
-	s.getNode("A").SetCPUSlowdown(3)
+	s.getNode("A").SetCPUSlowdown(cpuSlowdown)
 	var latencies []time.Duration
 	tenant, floodCount := floodingTenant, 0
 	measureLatency := func() time.Duration {
@@ -48,10 +59,13 @@ func TestOwnerLimitsATenantThatFloodsItThroughOtherSites(t *testing.T) {
 	}
 	limitedLatency := measureLatency()
 	limitedCount := floodCount
-	require.Less(t, limitedLatency-normalLatency, maxAddedDelay)
+	if addedDelay := limitedLatency - normalLatency; addedDelay >= maxAddedDelay {
+		symptom = fmt.Errorf("the flood adds %v to the p99 of another tenant", addedDelay)
+	}
 
 	tenant = admission.NoTenant
 	require.Greater(t, measureLatency()-normalLatency, maxAddedDelay, "the flood must saturate the owner")
 	require.Greater(t, limitedCount, floodCount/5)
 	require.True(t, s.isOwner("A"))
+	return symptom
 }
