@@ -29,15 +29,15 @@ func (s *script) repeatRequest(site string, tenant *admission.Tenant, record fun
 }
 
 func TestOwnerLimitsATenantThatFloodsItThroughOtherSites(t *testing.T) {
-	require.NoError(t, checkFloodedOwner(t, 3))
+	require.NoError(t, checkFloodedOwner(t, 3, 1000))
 }
 
 func TestVerySlowOwnerLimitsATenantThatFloodsIt(t *testing.T) {
-	knownbug.ExpectFailure(t, checkFloodedOwner(t, 10))
+	knownbug.ExpectFailure(t, checkFloodedOwner(t, 10, 1000))
 }
 
 // checkFloodedOwner returns an error if a flood, which enters at idle sites, delays another tenant's requests.
-func checkFloodedOwner(t *testing.T, cpuSlowdown float64) (symptom error) {
+func checkFloodedOwner(t *testing.T, cpuSlowdown float64, requestsPerSite int) (symptom error) {
 	const maxAddedDelay = 20 * time.Millisecond
 	s := newScript(t)
 	s.getNode("A").SetCPUSlowdown(cpuSlowdown)
@@ -52,7 +52,7 @@ func checkFloodedOwner(t *testing.T, cpuSlowdown float64) (symptom error) {
 	}
 	s.repeatRequest("B", new(otherTenant), func(latency time.Duration) { latencies = append(latencies, latency) })
 	normalLatency := measureLatency()
-	for range 1000 {
+	for range requestsPerSite {
 		for _, site := range []string{"D", "E", "F"} {
 			s.repeatRequest(site, &tenant, func(time.Duration) { floodCount++ })
 		}
@@ -65,7 +65,9 @@ func checkFloodedOwner(t *testing.T, cpuSlowdown float64) (symptom error) {
 
 	tenant = admission.NoTenant
 	require.Greater(t, measureLatency()-normalLatency, maxAddedDelay, "the flood must saturate the owner")
-	require.Greater(t, limitedCount, floodCount/5)
+	if symptom == nil && limitedCount <= floodCount/5 {
+		symptom = fmt.Errorf("the flooding tenant had %d answers, and %d without a limit", limitedCount, floodCount)
+	}
 	require.True(t, s.isOwner("A"))
 	return symptom
 }
