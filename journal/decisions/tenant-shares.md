@@ -38,10 +38,22 @@ A prompt node has idle time, so the heaviest tenant gets far less than the satur
 - A tenant below a tenth of a core has none, so a node that many tenants load evenly keeps its capacity. Ten tenants that flood together are an ordinary overload.
 - The limit does not fall while all tenants together use less than a quarter of a core, because the delay then has another cause.
 
-The two floors are in estimated cost, so they protect less on a slow node. In the simulator, a flood through three other sites added 1 ms to another tenant's p99
-at an owner that was 3 times slower than a server's core, 45 ms at 5 times, and 166 ms at 10 times. `TestOwnerLimitsATenantThatFloodsItThroughOtherSites` is the first case.
-Floors in measured CPU time would remove that dependence. They would also cover Yjs patches and compactions, whose decoding is not charged.
+## Still open
+
+In the simulator, a flood of one document enters at three idle sites. The table has what it adds to another tenant's p99 at the owner.
+
+| Owner's slowdown | Requests in progress | Added delay |
+|---|---|---|
+| 3 | 3,000 | 1 ms |
+| 10 | 900 | Under 20 ms |
+| 10 | 3,000 | 166 ms |
+| 3 | 9,000 | 144 ms |
+| 1 | 15,000 | 54 ms |
+
+We first blamed the floors, which are in estimated cost, but the limit was active in the third row. The delay appears once the backlog exceeds 1 s, and the owner refuses requests.
+The likely cause is that each router then resends all of its requests together, and that the owner decodes and refuses them in the class Control. The entry node
+would have to learn the owner's limit, and hold the requests itself. `TestOwnerLimitsAFloodWhoseRequestsItMustRefuse` is expected to fail.
 
 ## What has no share
 
-Memory, disk and bandwidth have none. Neither has what precedes a token: TLS handshakes, and native connections that send nothing. A follower cannot limit the replication that it receives.
+Memory, disk, bandwidth and the decoding of Yjs patches and compactions have none. Neither has what precedes a token: TLS handshakes, and native connections that send nothing. A follower cannot limit the replication that it receives.

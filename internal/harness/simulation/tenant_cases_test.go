@@ -32,8 +32,8 @@ func TestOwnerLimitsATenantThatFloodsItThroughOtherSites(t *testing.T) {
 	require.NoError(t, checkFloodedOwner(t, 3, 1000))
 }
 
-func TestVerySlowOwnerLimitsATenantThatFloodsIt(t *testing.T) {
-	knownbug.ExpectFailure(t, checkFloodedOwner(t, 10, 1000))
+func TestOwnerLimitsAFloodWhoseRequestsItMustRefuse(t *testing.T) {
+	knownbug.ExpectFailure(t, checkFloodedOwner(t, 3, 3000))
 }
 
 // checkFloodedOwner returns an error if a flood, which enters at idle sites, delays another tenant's requests.
