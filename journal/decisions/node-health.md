@@ -28,6 +28,7 @@ Each row is the failure that was seen without the rule, in the simulated tests o
 | Rounds for up to 1 s after a sign, instead of one round | Links that flapped at 300 ms were never found in one seed of five. A late answer arrives when the fault pauses, so the next round saw nothing |
 | Counting the end of a silence, and stalls that do not coincide | A link that dropped packets for 300 ms in every 600 was not found within 5 s in 6 of 24 runs |
 | Ignoring round trips that began before the last late round | One outage of 700 ms caused a hold of 40 s, in most seeds |
+| Timing the checks themselves | On real nodes, links that were cut for 1 s in every 2 were found after 2.5 s, 6.7 s and not within 9 s. With it, after 2.4 to 3.7 s. The first outage lengthens the timeouts, so the later ones made no peer overdue |
 | Handing over although a follower is bypassed too | On real nodes, `faults.lasting_ack_ms` of `faults/gray-node` had a p99 of 928 ms, and 30 ms with it. The followers of a node are the nodes of the same range nearby |
 | `Hello.is_slow` | On real nodes, 1 or 2 of 45 clients returned to the node of their document, and waited 410 ms for each ack |
 
@@ -42,5 +43,6 @@ Each row is the failure that was seen without the rule, in the simulated tests o
 ## Limits
 
 - A client of release 0.3.0 ignores `is_slow`, so it can be at the slow node for up to 30 s at a time. HTTP requests are never turned away.
+- Finding a fault that flaps takes a varying time. In ten seeds of the simulated tests, one node of a flapping site was not yet named after 5 s, once.
 - An idle node finds a slow disk at its first sync. A node whose links are slow only inside its site finds nothing.
 - A node whose own writes saturate its disk looks like one with a slow disk, and passes its load to a sibling.

@@ -218,7 +218,7 @@ func (m *Monitor) startSync() {
 func (m *Monitor) startRound() {
 	now, own := m.env.Clock.Now(), m.overlay.LocalNode().Health
 	interval := roundInterval
-	if own.Impairment != (overlay.Impairment{}) && now-m.impairedAt > windowDuration {
+	if own.Impairment != (overlay.Impairment{}) && now-m.impairedAt > windowDuration && !m.isIsolated {
 		interval = m.env.DrawBackoff(settledInterval, settledInterval, 0, 2)
 	}
 	m.timer.Reset(interval)
@@ -232,7 +232,8 @@ func (m *Monitor) startRound() {
 		m.startSync()
 	}
 	m.witnesses.sendChecks(&wire.HealthCheck{MeasuresSync: isSyncSlow || m.sync.countRounds() > 0})
-	m.siblings.sendChecks(m.hasSymptoms() && !own.IsBypassed)
+	// An isolated node serves its clients through its siblings, so it must notice soon when they fail.
+	m.siblings.sendChecks(m.hasSymptoms() && !own.IsBypassed || m.isIsolated)
 }
 
 func (m *Monitor) getMargin() time.Duration {
@@ -261,7 +262,7 @@ func (m *Monitor) finishRound() {
 	}
 	if uplinkDelay <= normalDuration {
 		// A long delay that is new has also caused the silence of the rounds before its answers.
-		m.uplink.reviseRounds(min(int(uplinkDelay/roundInterval), maxRevisedRoundCount), uplinkDelay)
+		m.uplink.reviseRounds(min(int((uplinkDelay+minStall)/roundInterval), maxRevisedRoundCount), uplinkDelay)
 	}
 	if m.uplink.recordRound(uplinkDelay, now, &m.hold) {
 		m.confirmedAt = now

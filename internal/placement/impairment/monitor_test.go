@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
@@ -186,4 +187,24 @@ func TestBypassedNodeIsElectedIfOnlyItCanBe(t *testing.T) {
 	lagging.Start()
 	c.RunFor(10 * time.Second)
 	require.Less(t, c.measureLatency(time.Second), time.Second)
+}
+
+func TestIsolatedNodeNoticesThatItsSiblingsHaveStopped(t *testing.T) {
+	c := startCluster(t)
+	faulty := c.Nodes()[1]
+	stopFlapping := c.startFault(faults["no WAN"], []*world.Node{faulty}, time.Second)
+	require.True(t, c.RunUntil(2*reactionTime, func() bool { return getHealth(faulty).IsBypassed }))
+	stopFlapping()
+	c.startFault(faults["no WAN"], []*world.Node{faulty}, 0)
+	c.RunFor(3 * reactionTime)
+	isSiteIsolated := testbed.GetFabric(faulty).Overlay().IsSiteIsolated
+	for range 4 {
+		require.False(t, isSiteIsolated())
+		c.Nodes()[0].Pause()
+		c.Nodes()[2].Pause()
+		require.True(t, c.RunUntil(1500*time.Millisecond, isSiteIsolated))
+		c.Nodes()[0].Resume()
+		c.Nodes()[2].Resume()
+		c.RunFor(3300 * time.Millisecond)
+	}
 }

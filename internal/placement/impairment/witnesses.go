@@ -85,8 +85,8 @@ func (s *witnessSet) sendChecks(check *wire.HealthCheck) {
 			w = &witness{}
 		}
 		w.site, current = site, append(current, w)
-		// Checks would add to the queue of a congested link, whose own traffic provides the samples.
-		hasTraffic := w.sampleCount > 1 && !check.MeasuresSync
+		// Checks would add to the queue of a congested link, whose own traffic shows the delay.
+		hasTraffic := w.sampleCount > 1 && w.minRTT > minStall && !check.MeasuresSync
 		if w.pendingCount < maxPendingCheckCount && !hasTraffic && site.IsLive() {
 			s.sendCheck(w, check)
 		}
@@ -95,12 +95,17 @@ func (s *witnessSet) sendChecks(check *wire.HealthCheck) {
 }
 
 func (s *witnessSet) sendCheck(w *witness, check *wire.HealthCheck) {
-	peer := s.overlay.CounterpartPeer(w.site)
+	peer, sentAt := s.overlay.CounterpartPeer(w.site), s.env.Clock.Now()
+	wasConnected := peer.IsConnected()
 	w.pendingCount++
 	peer.Call(newCheckMessage(check), checkTimeout, func(reply *wire.Message, err error) {
 		w.pendingCount--
 		if err != nil {
 			return
+		}
+		// After one outage the link's timeouts are long, so the next ends with neither an overdue peer nor a late sample.
+		if elapsed := s.env.Clock.Now() - sentAt; wasConnected && elapsed > minStall {
+			s.recordRoundTrip(peer, elapsed)
 		}
 		syncDuration := time.Duration(reply.GetSurveyResult().GetSyncMicroseconds()) * time.Microsecond
 		if s.overlay.GetHealth(peer.Node()).Impairment.SyncDelay > 0 {
