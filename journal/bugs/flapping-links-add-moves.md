@@ -38,8 +38,8 @@ while the RTT has risen. One run each had 187 moves before that change and 167 a
 
 ## Still open
 
-The first placements (about 90) and the departures from London (about 60) already reach the limit of 150. A document whose silent editors
-leave an isolated site and return also follows the other region each time, as did the one with the most moves in an earlier run.
+The first placements (about 90) and the departures from London (about 60) already reach the limit of 150. The high maximum came from documents whose silent editors
+left an isolated site and returned. Since they keep their weight, one run had 151 moves, and at most 2 for one document.
 
 ## Tests
 
