@@ -18,6 +18,22 @@ Rule 12. The restarted node sends each peer a 16-byte fingerprint of every close
 | The home shard's existing batch read, in ring order | Fingerprints for the shard too | The batch read already handles revived shards and void disks. The shard's reads of its store would remain. A batch with over a 32nd of the shard's keys now takes one scan |
 | A fingerprint for each replica | Digests of ranges | With 2% of the documents open, most ranges differ |
 
+## Results
+
+Three nodes with 200,000 closed replicas each shared four cores of a busy machine. One was killed and started again, and the two builds alternated. CPU times are the sum of the three nodes.
+
+| build | until every replica has recovered | CPU time until then | CPU time in the next 32 s |
+|---|---|---|---|
+| 9df7908d | 8.3, 8.7 and 9.2 s | 14.0 to 14.5 s | 26 to 30 s |
+| With fingerprints and [the resident catalog](catalog.md) | 1.4, 1.3 and 1.2 s | 1.2 to 1.4 s | 2.4 to 2.8 s; 0.5 s without a restart |
+
+The two changes were not timed apart. Opening the catalog takes 0.7 to 0.9 s of such a start. While the change feed's backlog still scanned the store after a start, that cost another 0.7 s.
+
+When all three were killed, the scan in the home shard's batch read alone took the recovery from 5.0 and 4.1 s to 3.3 and 2.8 s.
+
+Fingerprints do little for `power-loss-stored`. It cuts the power before most of its documents have closed, so their logs have tails. In one profile, recovery was about a quarter of the CPU time, and
+reading the tails nearly half of that. A fingerprint of a tail would need that read too, so it would save about a tenth, and was not built.
+
 ## What the model found
 
 `model/recovery/fingerprints.go` checks the rule. Without the term in the fingerprint there are two leaders in 8 steps. If equal answers of recovering peers need no home shard, former members form a second group in 7.
