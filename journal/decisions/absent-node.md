@@ -23,6 +23,9 @@ With 12 nodes and 120 documents, the last one acknowledged an edit 2.3 s after t
 | Home shards of three voters | The first counterexample. They still wait |
 | Home shards whose token had two holders, one of them absent | A resumes by the token and the shard moves. The other holder has an old disk too. 8 steps |
 
+The simulator's monitor twice took such a resumption for a survey, and reported the lagging replica's pre-vote: the absent member had been removed, or had answered earlier in the boot. It now asks only
+whether the replica has kept every vote and acknowledgement.
+
 The cost is that a planned restart during an outage writes to each home shard where it used to read, and that it waits for the member if that shard has been revived since the stop.
 
 ## After a crash

@@ -41,18 +41,18 @@ func (b *bootHistory) noteReports(answered namedCall, reports []*wire.Report) {
 // checkReporters checks I8 and I9 against the configurations that were the newest at some time in this
 // boot. For one of them, every other voter has answered, retired or not, unless the replica resumes after a clean stop.
 func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
-	isSilent := func(member *wire.Member) bool {
-		return member.Node.Name != b.env.Self.Name && !slices.Contains(replica.reporters, member.Node.Name)
-	}
 	isMissing := func(member *wire.Member) bool {
-		return member.Role != wire.Role_ROLE_LEARNER && isSilent(member) && !b.monitor.nodes[member.Node.Name].isDeclaredLost
+		name := member.Node.Name
+		return member.Role != wire.Role_ROLE_LEARNER && name != b.env.Self.Name &&
+			!slices.Contains(replica.reporters, name) && !b.monitor.nodes[name].isDeclaredLost
 	}
 	hasAccepted := func(member *wire.Member) bool {
 		return member.Node.Name == b.env.Self.Name || slices.Contains(replica.acceptors, member.Node.Name)
 	}
 	stored := ReadState(b.written, key).Record.Configuration
 	hasToken := len(replica.acceptors) > 0 && location.HasQuorum(stored, hasAccepted)
-	isConfirmed := len(replica.confirmers) >= max(1, len(stored.Members)-2) && slices.ContainsFunc(stored.Members, isSilent)
+	// The member that it does without may have answered an earlier survey of this boot.
+	isConfirmed := len(replica.confirmers) >= max(1, len(stored.Members)-2)
 	// A replica that resumes is exactly as it was at its stop, when it may have been lagging.
 	if (hasToken || isConfirmed) && b.hasKeptPromises(key, replica) {
 		replica.committed = raft.Position{}
