@@ -32,7 +32,7 @@ func TestUnreservedMemoryOverloadsANodeUntilItIsFree(t *testing.T) {
 		return response.Code
 	}
 	require.Equal(t, http.StatusOK, getStatus(admin.PathReady))
-	require.EqualValues(t, 64<<20, debug.SetMemoryLimit(-1))
+	require.EqualValues(t, 64<<20*limitPercent/100, debug.SetMemoryLimit(-1))
 
 	documents := make([]byte, 80<<20)
 	runtime.GC()

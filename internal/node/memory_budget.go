@@ -15,6 +15,8 @@ const (
 	garbagePercent = 200
 	// livePercent of the runtime's memory may be live. The rest is the collector's headroom.
 	livePercent = 65
+	// limitPercent leaves slack below the budget, because the runtime's limit is soft.
+	limitPercent = 94
 	// minGarbagePercent is the headroom that the collector keeps even above the budget. Without any, it
 	// would run all the time, and slow down the work that frees memory.
 	minGarbagePercent = 25
@@ -46,7 +48,7 @@ func (b *memoryBudget) handleCollection() {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	runtimemetrics.Read(samples)
 	liveBytes := int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-	debug.SetMemoryLimit(int64(max(b.runtimeBytes, liveBytes+liveBytes*minGarbagePercent/100)))
+	debug.SetMemoryLimit(int64(max(b.runtimeBytes*limitPercent/100, liveBytes+liveBytes*minGarbagePercent/100)))
 	b.admission.SetMemory(b.runtimeBytes*livePercent/100, liveBytes)
 	b.hasCollected.Store(true)
 	runtime.AddCleanup(new(*byte), (*memoryBudget).handleCollection, b)

@@ -31,6 +31,9 @@ The first three succeed as before. In the last row, four of six requests are ref
 - Exact reservations did not suffice. The runtime's limit is soft, and one allocation of 240 MB at that limit exceeds it by as much. The live heap was often below 600 MB at those peaks.
 - With `memory_mb = 256`, six uploads of 50 MiB were all refused four times. Two at each node held 32 MiB and waited for each other. The first large upload now keeps its exception until it ends.
 
+- Six concurrent snapshots of 120 MiB took their owner to 1,126 MiB, and to 642 with `memory_mb = 512`, because a link allocated each payload without asking. It now refuses one that does not fit,
+  and the runtime's limit is 6% lower. The peaks were then 939, and 548 and 499.
+
 ## Still open
 
-A snapshot crosses a link, the cache and a response as one buffer, which is counted but cannot be refused. Ten concurrent reads of 120 MiB took a node with `memory_mb = 512` to 537 MiB.
+A snapshot crosses a link, the cache and a response as one buffer, so a refused one has been sent in vain. With half the default budget, concurrent snapshots near the size limit exceeded it by 7% in one of two runs.

@@ -16,6 +16,8 @@ const (
 	fragmentBytes    = 64 << 10
 	// payloadLifetime is how long an incomplete payload waits for its next fragment.
 	payloadLifetime = time.Minute
+	// A payload above maxUnadmittedBytes, which any edit fits in, is refused unless the memory budget has room for it.
+	maxUnadmittedBytes = 4 << 20
 )
 
 // pushPayload queues the fragments of a large payload of message, and returns what must follow them.
@@ -50,6 +52,8 @@ type incomingPayload struct {
 	buffer []byte
 	pieces [][]byte
 	expiry *host.Timer
+	// isRefused is set if the budget had no room. The fragments are then discarded.
+	isRefused bool
 }
 
 // receivePayload takes a fragment or its request. It returns the request once that is complete. One whose
@@ -64,13 +68,19 @@ func (p *Peer) receivePayload(c *connection, message *wire.Message) *wire.Messag
 	case payload == nil:
 	case fragment == nil && payload.receivedBytes == payload.totalBytes:
 		p.dropPayload(c, class)
+		if payload.isRefused {
+			p.refusePayload(message, payload.totalBytes)
+			return nil
+		}
 		payload.copyPieces(len(payload.pieces))
 		return replacePayload(message, payload.buffer)
 	case fragment == nil || int(fragment.Offset) != payload.receivedBytes:
 		p.dropPayload(c, class)
 	default:
 		payload.expiry.Reset(payloadLifetime)
-		payload.pieces, payload.receivedBytes = append(payload.pieces, fragment.Data), payload.receivedBytes+len(fragment.Data)
+		if payload.receivedBytes += len(fragment.Data); !payload.isRefused {
+			payload.pieces = append(payload.pieces, fragment.Data)
+		}
 		if payload.buffer != nil {
 			// Copying more than one catches up with those that arrived before the buffer.
 			payload.copyPieces(min(len(payload.pieces), maxAttachedBytes/fragmentBytes))
@@ -87,14 +97,26 @@ func (p *Peer) startPayload(c *connection, class admission.Class, totalBytes int
 		c.received.payloads = map[admission.Class]*incomingPayload{}
 	}
 	c.received.payloads[class] = payload
-	env.Admission.Reserve(class, totalBytes)
+	if totalBytes <= maxUnadmittedBytes {
+		env.Admission.Reserve(class, totalBytes)
+	} else if payload.isRefused = !env.Admission.TryReserve(class, totalBytes, 0); payload.isRefused {
+		return
+	}
 	env.Allocate(totalBytes, func(buffer []byte) { payload.buffer = buffer })
+}
+
+func (p *Peer) refusePayload(message *wire.Message, totalBytes int) {
+	refusal := wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "node %q has no memory for a request of %d bytes", p.manager.env.Self.Name, totalBytes)
+	refusal.Error.RetryAfterMs, refusal.ForwardCount = uint32(admission.MaxDelay.Milliseconds()), message.GetRequest().GetForwardCount()
+	p.Reply(message, wire.NewResponseMessage(refusal))
 }
 
 func (p *Peer) dropPayload(c *connection, class admission.Class) {
 	if payload := c.received.payloads[class]; payload != nil {
 		payload.expiry.Stop()
-		p.manager.env.Admission.Release(class, payload.totalBytes)
+		if !payload.isRefused {
+			p.manager.env.Admission.Release(class, payload.totalBytes)
+		}
 		delete(c.received.payloads, class)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 func TestLateFragmentsOfAnEarlierConnectionDoNotEnterAnotherRequest(t *testing.T) {
@@ -43,4 +44,20 @@ func TestLateFragmentsOfAnEarlierConnectionDoNotEnterAnotherRequest(t *testing.T
 		require.True(t, bytes.Equal(makeData(message.Key), message.GetRequest().GetPayload()), "request %s has other data", message.Key)
 	}
 	require.Len(t, b.messages, 2)
+}
+
+func TestPayloadBeyondTheMemoryBudgetIsRefusedWithoutABuffer(t *testing.T) {
+	n, a, b := startPair(t)
+	b.env.Allocate = func(int, func([]byte)) { t.Error("the receiver has allocated a buffer") }
+	b.env.Admission.SetMemory(4<<20, 0)
+	var failure *wire.Error
+	request := &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Data: make([]byte, 6<<20)}}}
+	a.runTurn(func() {
+		a.getLink(b).GetQueue(admission.Background).Call(wire.NewRequestMessage("1", request), time.Minute, func(reply *wire.Message, _ error) {
+			failure = reply.GetResponse().GetError()
+		})
+	})
+	n.waitUntil(time.Minute, func() bool { return failure != nil })
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code)
+	require.Equal(t, 4<<20, b.env.Admission.GetFreeBytes(admission.Control))
 }
