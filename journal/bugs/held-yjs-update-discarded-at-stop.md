@@ -44,3 +44,6 @@ a stop now lifts that limit and reads until the client has closed or been silent
 The loss remains if the disk fills between the start of the connection and its end, for which `TestLargeUpdateThatTheStoreCannotWriteSurvivesAStop` is expected to fail.
 
 The queue now writes into the store's [reserve](../decisions/disk-reserve.md), and the first writer raises the space for the last save to the 32 MiB that its admission checks. That test passes too.
+
+**Open.** All writers of a node share those 32 MiB, because `ReserveFinalBytes` keeps the largest request and not their sum. Of 12 clients that had each left 5 MiB, 6 lost their update.
+`TestUpdatesThatTogetherExceedTheReserveSurviveAStop` is expected to fail. No copy-on-write file system was tested.

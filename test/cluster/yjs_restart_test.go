@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/harness/emulation"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/launcher"
 	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
@@ -43,6 +45,44 @@ func TestLargeUpdateThatTheStoreCannotWriteSurvivesAStop(t *testing.T) {
 	t.Parallel()
 	// The disk is full before the update arrives, so the node cannot queue it if it closes the connection first.
 	require.NoError(t, checkUpdateWithFaults(t, strings.Repeat("x", 1<<20), fillDisk, stopOnFullDisk))
+}
+
+// journal/bugs/held-yjs-update-discarded-at-stop.md
+func TestUpdatesThatTogetherExceedTheReserveSurviveAStop(t *testing.T) {
+	t.Parallel()
+	const pasterCount, pasteBytes = 12, 5 << 20
+	cluster := launchertest.Start(t, launcher.Config{})
+	owner, stopping := cluster.Nodes()[0], cluster.Nodes()[3]
+	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 0, "old")), nil)
+	var pasters []*websocket.Conn
+	for index := range pasterCount {
+		// The update follows an offline edit of its client, and is too large to be parked in the document.
+		paster := sendBeforeSync(t, stopping, yjs.StateVector{uint64(2 + index): 1}, yjstest.EncodeInsertion(2+index, 1, strings.Repeat("x", pasteBytes)))
+		pasters = append(pasters, paster)
+		go func() {
+			for err := error(nil); err == nil; {
+				_, _, err = paster.Read(t.Context())
+			}
+		}()
+		require.NoError(t, paster.Ping(t.Context()), "the node must have read the update")
+	}
+	leaveOnFullDisk(t, cluster, stopping, func() {
+		for _, paster := range pasters {
+			_ = paster.CloseNow() // The node may close first.
+		}
+	})
+	require.NoError(t, stopping.Start())
+	require.NoError(t, stopping.WaitReady(t.Context()))
+	for index := range pasterCount {
+		retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(2+index, 0, "a")), nil)
+	}
+	storedCount := waitForSeq(t, owner, 1+2*pasterCount) - 1 - pasterCount
+	require.Positive(t, storedCount, "the reserve must keep the updates that fit")
+	var symptom error
+	if storedCount < pasterCount {
+		symptom = fmt.Errorf("%d of %d updates are lost", pasterCount-storedCount, pasterCount)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
 
 func TestSmallUpdateSurvivesInTheReserveBesideOneThatExceedsIt(t *testing.T) {

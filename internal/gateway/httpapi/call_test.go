@@ -38,7 +38,8 @@ func TestRequestFailsAtItsTimeoutDuringAnExcusedStall(t *testing.T) {
 
 		_, failure := c.submitRequest(&wire.Request{})
 		require.Equal(t, protocol.CodeUnavailable, failure.Code)
-		require.Less(t, time.Since(startedAt), service.RequestTimeout)
+		require.Equal(t, stallCheckAge, time.Since(startedAt))
+		require.Less(t, stallCheckAge, service.RequestTimeout)
 	})
 }
 

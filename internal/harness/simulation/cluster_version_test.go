@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/network/link"
 )
 
 func newUnfinalizedScript(t *testing.T) *script {
@@ -94,6 +97,12 @@ func TestFinalizationEndsTheConnectionsOfAnOldNode(t *testing.T) {
 		// The old node takes a new connection for established during the round trip that brings its refusal.
 		require.True(t, peer.IsSelf() || s.RunUntil(300*time.Millisecond, func() bool { return !peer.IsConnected() }), peer.Node().Name)
 	}
+	isOldNode := func(peer *link.Peer) bool { return peer.IsConnected() && peer.Node().Name == s.getNode("B").Self.Name }
+	require.False(t, s.RunUntil(10*time.Second, func() bool {
+		return slices.ContainsFunc(s.Nodes(), func(other *world.Node) bool {
+			return other != s.getNode("B") && slices.ContainsFunc(testbed.GetFabric(other).Links().Peers(), isOldNode)
+		})
+	}), "a finalized node has accepted a connection of the old node")
 	s.writeAt("A")
 }
 

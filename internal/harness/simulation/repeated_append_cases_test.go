@@ -96,6 +96,25 @@ func TestWriterProceedsWhileOtherClientsAreRefusedContinuously(t *testing.T) {
 	}
 }
 
+// Between two attempts of the writer, one client is refused more often than the document lists.
+func TestWriterProceedsWhileAnotherClientIsRefusedContinuously(t *testing.T) {
+	s := newScript(t)
+	s.writeAt("G")
+	nextRefusedSeq := uint64(2)
+	for range 10 {
+		for range 100 {
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, s.appendAt("A", "faulty", nextRefusedSeq).GetCode())
+			nextRefusedSeq++
+		}
+		failure := s.appendAt("G", "writer", 1)
+		if failure == nil {
+			return
+		}
+		require.Contains(t, failure.GetMessage(), "earlier attempt of a refused append")
+	}
+	require.Fail(t, "10 attempts of an append that was never refused got unavailable")
+}
+
 func TestStartedAttemptOfAWriterThatHasPassedTheEvictedCountHasNoEffectAfterItsRefusal(t *testing.T) {
 	s := newScript(t)
 	s.writeAt("G")
