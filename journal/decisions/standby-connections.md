@@ -1,0 +1,50 @@
+# A standby connection, and failover for y-websocket
+
+## Problem
+
+A client that only listens noticed a silent node at its keepalive, after up to 2 s, and y-websocket only after 30 s. The bench saw neither, because `failover_ms` covered only acks.
+A typist paid for its own timeout, a handshake and the fabric's timeout, one after the other.
+
+## Decision
+
+A client keeps an idle connection to another failure domain. The node there watches the client's node, and warns all its standbys. The client moves only if its own
+ping has no answer either, because the two nodes may only have lost each other. y-websocket gets a WebSocket class that follows such a client.
+
+## The trade
+
+Thirteen faults, each at the site of its users, on 30 sites. Three alternating pairs of runs used 4 cores of a busy machine. Each cell has the p50, p90 and maximum in ms, as the median of the three runs.
+The first row is one run. The maxima are at sites whose third replica is 50 to 100 ms away.
+
+| | typists | listeners | y-websocket |
+|---|---|---|---|
+| 0.3.0, without the class | 202, 686, 1,200 | 464, 1,872, 2,011 | 1,436, 3,592, the whole pause |
+| The class, without a standby | 178, 624, 960 | 471, 1,868, 2,001 | 536, 1,848, 1,888 |
+| The class and a standby | 114, 538, 779 | 113, 538, 782 | 152, 618, 669 |
+
+A client has two connections instead of one, and y-websocket three. Node CPU time for an edit was 2,367 to 2,621 µs without a standby and 2,453 to 2,648 with it. With 3,800 clients on 9 nodes, their mean
+RSS rose from 160 to 168 MB. The class adds a handshake to an open, about 20 ms at a near site.
+
+With 1% loss and doubled jitter, no document failed over and no edit was resent, at 330 and at 9,900 edits/s.
+
+## What failed
+
+| first version | effect | now |
+|---|---|---|
+| The standby's node probed every 60 ms | 40% of all frames in a quiet cluster | A typist reports the silence, and probes come every 750 ms. Failovers were no slower |
+| Every client of an isolated site took its standby at once | In `faults/reconnect-storm` the typists' p99 was 1,428 ms, against 616 and 580 without a standby | Idle clients wait for a paced warning: 772 and 514 ms |
+| Each Go client had 6 hedged dials, in place of 16 for the process | 1,400 clients that connected together timed out each other's dials. 2,100 documents had not opened after 150 s, where they had taken 15 | 3 for each client, but only while the process has fewer than 256 handshakes in progress. They take 25 to 30 s with the extra connections |
+| A listener pinged once after the warning | An isolated node still answers then, and listeners left up to 160 ms after the typists | Two more pings |
+
+## Not built
+
+- **Leaving on the warning alone.** A standby's node that has lost one link would take all clients from a healthy node.
+- **Reporting a close to y-websocket.** It waits 200 ms before it reconnects, and drops the awareness states. The class calls `onopen` again instead.
+- **Pings on the y-websocket connection.** They would save the third connection, but need a second copy of the liveness rules and of the choice of sites.
+
+## The workday on 303 sites
+
+One run with all these changes and [those of placement](two-region-tail.md) is in `docs/performance.md`. The run of 0.3.0 beside it is void for tails, because its host stalled for 5 s. It shows that
+three seeds, and not the library, give most of the gain of a first visit: its median was 318 ms there and 299 here, against 840 with one seed.
+
+The open's p99 of 816 ms misses its goal of 600, at a floor of 336. On 53 sites, where most links are open, travellers' opens were 33 ms above their floor at p99, and on 303 sites about 500.
+So the cause is probably the dial and TCP's slow start on a cold link. No change was tried.
