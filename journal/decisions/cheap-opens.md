@@ -40,8 +40,13 @@ busy machine, which vary by 25%.
 | No catch-up read at an open, and fewer cache misses in the catalog | 66 | 102 | 91 | 256 |
 | With huge pages | 100 | 90 | 91 | 213 |
 | With the change feed | 108 | 96 | 263 | 213 |
+| With larger batches of publications, and the other changes since | 69 | 77 | 214 | 282 |
 | The goal | 80 | 40 | 50 | |
 
-The first row's gain is within the noise: the followers' loads only moved from the open to the first edit. The gain of huge pages was about 8% when
+The second row's gain is within the noise: the followers' loads only moved from the open to the first edit. The gain of huge pages was about 8% when
 the profiles were normalized by unaffected functions, which these totals cannot show. A close with the feed publishes a summary, which the
 replicas of a home shard apply, and commits a mark.
+
+The feed first made `restart-stored` slower than before, at about 35 s. Its publisher sent about one summary in each request and underestimated its cost, so the
+debt of the preload was paid during the recovery. With one deferred step at a time, batches grow under load: the reads of home shards fell from over 2 s to about 0.3 s
+of the busiest loop's 12 s profile, and the scenario took about 25 s. The two runs had different hosts. The price is that the feed lags further on an overloaded node.

@@ -12,7 +12,7 @@ a little later than the candidate refused the pre-vote, which cost a retry.
 - A voter grants a pre-vote once the owner's node is overdue for no known reason, before it suspects that node. A pre-vote changes no state, so safety does
   not depend on this.
 
-The tests in `failover_test.go` show both in the simulator. Their gain on real processes is not measured.
+The tests in `failover_test.go` show both in the simulator. Their gain on real processes has not been measured apart from that of standby connections.
 
 ## Rejected
 
