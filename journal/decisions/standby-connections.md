@@ -24,7 +24,7 @@ The first row is one run. The maxima are at sites whose third replica is 50 to 1
 A client has two connections instead of one, and y-websocket three. Node CPU time for an edit was 2,367 to 2,621 µs without a standby and 2,453 to 2,648 with it. With 3,800 clients on 9 nodes, their mean
 RSS rose from 160 to 168 MB. The class adds a handshake to an open, about 20 ms at a near site.
 
-With 1% loss and doubled jitter, no document failed over and no edit was resent, at 330 and at 9,900 edits/s.
+With 1% loss and doubled jitter, no document failed over and no edit was resent, at 330 and at 9,900 edits/s. At 39,500, which saturated the load generator, no document failed over and 8 of 2 million edits were resent.
 
 ## What failed
 
