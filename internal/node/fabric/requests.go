@@ -63,6 +63,7 @@ func (w wiring) serveDocument(
 		split.Append(operation.Append, reply)
 		w.operations.RecordEdits(len(operation.Append.Edits))
 		w.placer.HandleEdits(replica, routing.GetEntrySite(from, request), operation.Append)
+		w.repairer.HandleEdits(replica)
 	case *wire.Request_Read:
 		if interest := operation.Read.Subscribe; interest != nil && request.ForwardCount == 0 {
 			reply = w.sessions.SubscribeSite(replica, from, interest, reply)

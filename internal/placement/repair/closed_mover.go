@@ -32,16 +32,14 @@ type closedMover struct {
 	class    admission.Class
 	// cost is the CPU time of one group's election and move at this node.
 	cost time.Duration
-	// waitingCount groups have not been loaded yet.
-	waitingCount int
+	// steps has one function for each group that waits for the scheduler.
+	steps []func()
 }
 
 // addGroup calls done once, when the move of key has ended or has turned out to be needless.
 func (m *closedMover) addGroup(key string, done func()) {
 	r := m.repairer
-	m.waitingCount++
-	r.Env.Admission.Defer(m.class, m.cost, func() {
-		m.waitingCount--
+	m.deferStep(func() {
 		replica := m.loadIfDue(key)
 		if replica == nil {
 			done()
@@ -57,6 +55,21 @@ func (m *closedMover) addGroup(key string, done func()) {
 			})
 		})
 	})
+}
+
+// deferStep passes the scheduler one step at a time. That runs the steps of a class in order, so a whole window of them
+// would delay each batch of repairs of open documents.
+func (m *closedMover) deferStep(step func()) {
+	if m.steps = append(m.steps, step); len(m.steps) == 1 {
+		m.repairer.Env.Admission.Defer(m.class, m.cost, m.runStep)
+	}
+}
+
+func (m *closedMover) runStep() {
+	m.steps[0]()
+	if m.steps[0], m.steps = nil, m.steps[1:]; len(m.steps) > 0 {
+		m.repairer.Env.Admission.Defer(m.class, m.cost, m.runStep)
+	}
 }
 
 // loadIfDue returns nil also for a group whose repair is queued.

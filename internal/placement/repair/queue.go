@@ -11,7 +11,7 @@ import (
 type jobKind int
 
 const (
-	// jobRepair replaces a member of a home shard, or of a document with subscribers, that this node owns.
+	// jobRepair replaces a member of a home shard, or of a document with subscribers or new edits, that this node owns.
 	jobRepair jobKind = iota
 	// jobIdleRepair does so in the background for any other owned document.
 	jobIdleRepair

@@ -71,6 +71,8 @@ type Repairer struct {
 	queue       queue
 	// isQueued has the groups whose repair waits in queue, and those for which a closedMover is finding an owner.
 	isQueued map[*replication.Replica]bool
+	// isIdleQueued has those of them that wait as a jobIdleRepair.
+	isIdleQueued map[*replication.Replica]bool
 	// isReviewing is set while reviewOwned has batches left.
 	isReviewing bool
 	// completedCount is the number of repairs that have succeeded.
@@ -89,6 +91,7 @@ type Repairer struct {
 // New returns a repairer, which soon reviews every stored replica.
 func New(dependencies Dependencies) *Repairer {
 	r := &Repairer{Dependencies: dependencies, queue: queue{scheduler: dependencies.Env.Admission}, isQueued: map[*replication.Replica]bool{}}
+	r.isIdleQueued = map[*replication.Replica]bool{}
 	r.reviewTimer = r.Env.Clock.NewTimer(r.reviewOwned)
 	r.closed = closedSweep{repairer: r, mover: &closedMover{repairer: r, handler: &r.closed, class: admission.Repair, cost: closedRepairCost}}
 	r.closed.sweep = r.Engine.Catalog().NewSweep(maxClosedMoveCount, &r.closed)
@@ -197,11 +200,31 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 			kind = jobRepair
 		}
 		r.holdReplica(replica)
-		r.queue.pushJob(kind, replica.Key(), func() {
-			r.releaseReplica(replica)
-			r.startRepair(replica, r.queue.takeSlot(kind))
-		})
+		r.queueRepair(replica, kind)
 	}
+}
+
+// HandleEdits promotes the queued background repair of an owned document, which may be unable to commit until it is repaired.
+func (r *Repairer) HandleEdits(replica *replication.Replica) {
+	if r.isIdleQueued[replica] {
+		delete(r.isIdleQueued, replica)
+		r.queueRepair(replica, jobRepair)
+	}
+}
+
+// queueRepair queues a job of kind for a held replica. A jobIdleRepair does nothing once HandleEdits has promoted it.
+func (r *Repairer) queueRepair(replica *replication.Replica, kind jobKind) {
+	if kind == jobIdleRepair {
+		r.isIdleQueued[replica] = true
+	}
+	r.queue.pushJob(kind, replica.Key(), func() {
+		if kind == jobIdleRepair && !r.isIdleQueued[replica] {
+			return
+		}
+		delete(r.isIdleQueued, replica)
+		r.releaseReplica(replica)
+		r.startRepair(replica, r.queue.takeSlot(kind))
+	})
 }
 
 // holdReplica keeps replica loaded, and out of the queue, until releaseReplica.
@@ -271,5 +294,5 @@ func (r *Repairer) moveTo(replica *replication.Replica, plan migration.Plan, rel
 
 // hasWaitingRepairs reports whether moves that only tidy up should wait.
 func (r *Repairer) hasWaitingRepairs() bool {
-	return r.queue.countWaiting(jobRepair)+r.queue.countWaiting(jobIdleRepair)+r.closed.mover.waitingCount > 0
+	return r.queue.countWaiting(jobRepair)+r.queue.countWaiting(jobIdleRepair)+len(r.closed.mover.steps) > 0
 }
