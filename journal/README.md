@@ -377,6 +377,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A short read waited for the transfers of other readers](bugs/short-read-waits.md)
 - [A node that started on a slow disk accepted connections and was silent](bugs/silent-starting-node.md)
 - [A subscriber heard nothing while a slow link delayed its edits](bugs/silent-subscriber.md)
+- [The audit sees answers just after 5 s](bugs/late-answers-in-the-audit.md)
 - [One client's refusals starve other HTTP writers](bugs/refusals-starve-http-writers.md)
 - [A starting node with a slow clock accepted expired tokens](bugs/slow-clock-at-start.md)
 - [A follower with a slow disk exceeded `memory_mb`](bugs/slow-disk-exceeds-memory.md)

@@ -28,6 +28,19 @@ A backend could not list a tenant's documents or learn which had changed, so it 
 
 A deletion used to be acknowledged before its home shard had it, so a listing right after it still had the ID. It now waits for the shard, but for at most 2 s, because a deletion must not depend on that.
 
+It raised the median of `DELETE` from one commit to 118 ms, on 12 sites of three continents.
+
+## Cost
+
+One run of `BenchmarkListing` on a shared machine, for a tenant with 5,000 documents. A run beside a million documents did not finish loading in 240 s.
+
+| | alone | beside 20,000 documents of another tenant |
+|---|---|---|
+| A page of 1,000 IDs: median, and CPU time on all nodes | 209 ms, 134 ms | 208 ms, 109 ms |
+| An empty poll | 159 ms, 49 ms | 159 ms, 51 ms |
+
+The feed raised the CPU time of a close from 91 to 214 µs, and after a load of 200,000 documents its publications keep documents loaded for minutes. [Cheap opens](cheap-opens.md) has the details.
+
 ## Tests
 
 Without the revived shard's reads, and without the cursor's reset, `TestFeedMissesNoChangeThatARevivedHomeShardHasLost` fails in its first and its second half.

@@ -38,3 +38,10 @@ Probes and dials by caller, with 219 nodes of which 69 crash:
 | Redials of suspected peers that nothing waits for | 1,270 handshakes | A new boot in the cluster state ends such a suspicion, as if the peer had never been contacted |
 | Prompt redials | 1,690, which the kernel refuses | None |
 | Hellos that announce the end of a recovery | 1,900 | None. Placement reads that flag of unwatched peers too |
+
+The effect of those two changes on the recovery has not been measured.
+
+## 2,464 nodes
+
+The launcher now waits for a short run queue before each start. 2,464 nodes had still not all joined after 238 s, with 5,890 s of CPU time: 25 cores on average.
+An idle node in a site of eight costs 4 ms a second, for 10 frames and 64 time slices, so the formed cluster should need 10 cores. The other 15 are not explained. The next step is a profile during the second half of that start.
