@@ -110,7 +110,7 @@ func (n *Node) writeConfig() error {
 	if c.config.FindCentralSite != nil {
 		values["central_site"] = c.config.Map.Sites[c.config.FindCentralSite(n.SiteIndex)].Name
 	}
-	if c.config.ArchiveURL != "" && (c.config.IsArchiverSite == nil || c.config.IsArchiverSite(n.SiteIndex)) {
+	if n.isArchiver() {
 		values["archive_url"] = c.config.ArchiveURL
 		if c.config.ArchiveInterval != 0 {
 			values["archive_interval"] = c.config.ArchiveInterval.String()
@@ -128,6 +128,23 @@ func (n *Node) writeConfig() error {
 		return err
 	}
 	return WriteFile(n.getPath("node.toml"), data, 0o644)
+}
+
+func (n *Node) isArchiver() bool {
+	config := &n.cluster.config
+	return config.ArchiveURL != "" && (config.IsArchiverSite == nil || config.IsArchiverSite(n.SiteIndex))
+}
+
+// ConfigureArchive sets Config.ArchiveURL, and returns this host's archivers, which use it from their next start.
+func (c *Cluster) ConfigureArchive(archiveURL string) ([]*Node, error) {
+	c.config.ArchiveURL = archiveURL
+	archivers := c.filterNodes(func(n *Node) bool { return n.IsLocal && n.isArchiver() })
+	for _, archiver := range archivers {
+		if err := archiver.writeConfig(); err != nil {
+			return nil, err
+		}
+	}
+	return archivers, nil
 }
 
 func writeJSON(path string, value any) error {

@@ -35,7 +35,7 @@ func (e *Error) Error() string {
 	return fmt.Sprintf("%s (HTTP %d)", cmp.Or(e.Detail, http.StatusText(e.Status)), e.Status)
 }
 
-// Call sends body as JSON and decodes the reply into result. Either may be nil.
+// Call sends body as JSON and decodes the reply into result, or copies it if result is an io.Writer. Either may be nil.
 func (c Client) Call(ctx context.Context, method, path string, body, result any) error {
 	var encoded bytes.Buffer
 	if body != nil {
@@ -48,8 +48,8 @@ func (c Client) Call(ctx context.Context, method, path string, body, result any)
 		return err
 	}
 	defer response.Body.Close()
-	if result == nil {
-		_, err := io.Copy(io.Discard, response.Body)
+	if writer, isWriter := cmp.Or[any](result, io.Discard).(io.Writer); isWriter {
+		_, err := io.Copy(writer, response.Body)
 		return err
 	}
 	return json.NewDecoder(response.Body).Decode(result)

@@ -25,7 +25,7 @@ func Build(run *result.Result) (*Report, error) {
 		GeneratorLagMs: newDistribution(&measured.GeneratorLag), ClientErrors: measured.ClientErrors,
 		Groups: map[string]Group{}, Routing: buildRouting(measured), Faults: buildFaults(run),
 		Violations: countViolations(measured), Failures: append([]string{}, measured.Failures...),
-		Expectations: []Verdict{}, Timeline: buildTimeline(run),
+		Expectations: []Verdict{}, Timeline: buildTimeline(run), Phases: buildPhases(measured.Phases),
 		Samples: Samples{append([]result.Violation{}, measured.Violations...), append([]result.SlowEdit{}, measured.SlowEdits...)},
 		source:  run,
 	}

@@ -81,6 +81,7 @@ type Report struct {
 	Routing        Routing          `json:"routing"`
 	Faults         Faults           `json:"faults"`
 	Cost           Cost             `json:"cost"`
+	Phases         []Phase          `json:"phases"`
 	Violations     map[string]int   `json:"violations"`
 	Failures       []string         `json:"failures"`
 	Expectations   []Verdict        `json:"expectations"`

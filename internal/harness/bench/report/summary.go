@@ -75,6 +75,7 @@ func (r *Report) PrintSummary(output io.Writer) {
 		}
 	}
 	table.Flush()
+	r.printPhases(output)
 	fmt.Fprintf(output, "\n%d of %d edits acknowledged (%v/s, %v µs of node CPU each), %d moves, %d false failovers, %d violations\n",
 		r.Edits.Acknowledged, r.Edits.Offered, r.Edits.PerSecond, r.Cost.NodeCPUMicrosecondsPerEdit,
 		r.Moves.Count, r.Faults.FalseFailovers, r.Violations[violationTotalKey])

@@ -30,6 +30,7 @@ type Measurements struct {
 	// MoveCounts counts moves by the names of the previous and the new owner site.
 	MoveCounts map[string]map[string]int
 	Cost       Cost
+	Phases     []HostPhase
 
 	ViolationCounts map[checker.Kind]int
 	Violations      []Violation
@@ -130,6 +131,7 @@ func (m *Measurements) Merge(other *Measurements) {
 		}
 	}
 	m.Cost.merge(&other.Cost)
+	m.Phases = append(m.Phases, other.Phases...)
 	for kind, count := range other.ViolationCounts {
 		addCount(&m.ViolationCounts, kind, count)
 	}

@@ -54,6 +54,13 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 	if placement == placementRegional {
 		placement, findCentralSite = "central", func(site int) int { return r.plan.FindBestCore([]int{site}) }
 	}
+	archiveURL, environment := r.ArchiveURL, []string(nil)
+	if r.DefersArchive {
+		archiveURL = ""
+	}
+	if r.MemoryMB > 0 {
+		environment = append(environment, fmt.Sprint("BIVANE_MEMORY_MB=", r.MemoryMB))
+	}
 	r.cluster, err = launcher.New(launcher.Config{
 		Binary: r.NodeBinary, Directory: directory, Map: r.plan.Map, NodeCounts: r.plan.NodeCounts,
 		Jitter: topology.Jitter, NodeMbit: topology.NodeMbit, EmulateDisk: r.Disk == DiskEmulated,
@@ -61,7 +68,7 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 		Placement: placement, FindCentralSite: findCentralSite, ReplicaCount: r.ReplicaCount, BasePort: basePort,
 		Hosts: r.Hosts, HostIndex: r.HostIndex, NodeHosts: r.nodeHosts, HostRTT: r.hostRTT, Secret: r.Secret,
 		Processors: r.Processors, RequiresTokens: r.plan.Scenario.NeedsTokens(), HasClientTLS: topology.ClientTLS,
-		ArchiveURL: r.ArchiveURL, IsArchiverSite: func(site int) bool { return site == 0 || r.plan.Sites[site].IsCore },
+		Environment: environment, ArchiveURL: archiveURL, IsArchiverSite: func(site int) bool { return site == 0 || r.plan.Sites[site].IsCore },
 		OnProgress: func(message string) { r.printf("%s", message) }, OnExit: r.handleNodeExit,
 	})
 	if err != nil {
@@ -81,6 +88,20 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 	}
 	r.printf("the start took %.0f s, %.0f s of the nodes' CPU time and %d MiB", time.Since(startedAt).Seconds(), total.CPUTime.Seconds(), total.RSSBytes>>20)
 	return err
+}
+
+// enableDeferredArchive restarts this host's archivers with their archive_url at the start of warmup.
+func (r *runner) enableDeferredArchive(ctx context.Context) {
+	if !r.DefersArchive || !r.sleepUntil(ctx, -r.plan.Scenario.Warmup.Duration) {
+		return
+	}
+	archivers, err := r.cluster.ConfigureArchive(r.ArchiveURL)
+	for _, archiver := range archivers {
+		err = errors.Join(err, r.findLocalNode(archiver.Name).restartGracefully(ctx))
+	}
+	if err != nil {
+		r.recordFailure(fmt.Errorf("enable the archive: %w", err))
+	}
 }
 
 // findLocalNode returns nil for a node of another host.

@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/bivane/fabric/internal/harness/bench/generator"
 	"github.com/bivane/fabric/internal/harness/bench/result"
 )
@@ -51,6 +53,8 @@ type generatorProcess struct {
 	command *exec.Cmd
 	encoder *json.Encoder
 	update  generator.Update
+	// cpuSeconds is the last sample, which outlasts the process.
+	cpuSeconds float64
 }
 
 func newGeneratorSet(cancelRun context.CancelCauseFunc) *generatorSet {
@@ -130,7 +134,9 @@ func (s *generatorSet) startProcess(command *exec.Cmd, job generator.Job) error 
 		return err
 	}
 	process := &generatorProcess{command: command, encoder: json.NewEncoder(input)}
+	s.mutex.Lock()
 	s.processes = append(s.processes, process)
+	s.mutex.Unlock()
 	s.exits.Go(func() {
 		stage := s.readUpdates(process, json.NewDecoder(output))
 		_ = command.Wait() // ProcessState has the outcome, which is a success after SIGTERM.
@@ -193,6 +199,19 @@ func (s *generatorSet) mergeMeasurements(total *result.Measurements) {
 	for _, process := range s.processes {
 		total.Merge(process.update.Measurements)
 	}
+}
+
+func (s *generatorSet) sumCPUSeconds(files procfs.FS) (seconds float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, process := range s.processes {
+		if running, err := files.Proc(process.command.Process.Pid); err == nil {
+			status, _ := running.Stat()
+			process.cpuSeconds = max(process.cpuSeconds, status.CPUTime())
+		}
+		seconds += process.cpuSeconds
+	}
+	return seconds
 }
 
 func (s *generatorSet) stopAll() {

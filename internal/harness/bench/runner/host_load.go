@@ -12,7 +12,7 @@ import (
 const hostLoadInterval = 2 * time.Second
 
 // cpuTimes holds the seconds of all processors of the host. They are 0 on a system without /proc.
-type cpuTimes struct{ busy, steal, total float64 }
+type cpuTimes struct{ busy, steal, diskWait, total float64 }
 
 func readCPUTimes() cpuTimes {
 	files, err := procfs.NewDefaultFS()
@@ -22,7 +22,7 @@ func readCPUTimes() cpuTimes {
 	statistics, _ := files.Stat()
 	t := statistics.CPUTotal
 	busy := t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ
-	return cpuTimes{busy, t.Steal, busy + t.Steal + t.Idle + t.Iowait}
+	return cpuTimes{busy, t.Steal, t.Iowait, busy + t.Steal + t.Idle + t.Iowait}
 }
 
 func (t cpuTimes) computePercentages(earlier cpuTimes) (busy, steal float64) {

@@ -40,15 +40,15 @@ func (r *runner) waitForStage(ctx context.Context, target generator.Stage) error
 }
 
 func (r *runner) printProgress(target generator.Stage, progress generator.Progress) {
-	total := r.generators.documentCount
+	total, load := r.generators.documentCount, r.describeLoad()
 	switch target {
-	case generator.Ready:
-		r.printf("preparing %d documents: %d loaded, %d opened", total, progress.PreloadedDocuments, progress.OpenedDocuments)
+	case generator.Opening, generator.Ready:
+		r.printf("preparing %d documents: %d loaded, %d opened; %s", total, progress.PreloadedDocuments, progress.OpenedDocuments, load)
 	case generator.Drained:
-		r.printf("running, at %.0f of %.0f s: %d edits acknowledged, %d waiting, %d violations",
+		r.printf("running, at %.0f of %.0f s: %d edits acknowledged, %d waiting, %d violations; %s",
 			r.getTime().Seconds(), r.plan.Scenario.Duration.Seconds(),
-			progress.AcknowledgedEdits, progress.OfferedEdits-progress.AcknowledgedEdits-progress.UnconfirmedYjsEdits, progress.Violations)
+			progress.AcknowledgedEdits, progress.OfferedEdits-progress.AcknowledgedEdits-progress.UnconfirmedYjsEdits, progress.Violations, load)
 	default:
-		r.printf("verifying %d documents: %d done, %d violations", total, progress.VerifiedDocuments, progress.Violations)
+		r.printf("verifying %d documents: %d done, %d violations; %s", total, progress.VerifiedDocuments, progress.Violations, load)
 	}
 }

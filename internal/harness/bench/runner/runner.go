@@ -37,8 +37,14 @@ const startDelay = 200 * time.Millisecond
 type Options struct {
 	Disk, Placement string
 	// ArchiveURL, unless it is empty, makes archivers of the core sites, or of the first site if there is none.
-	ArchiveURL   string
-	ReplicaCount int
+	ArchiveURL string
+	// DefersArchive configures ArchiveURL only at the start of warmup, so that the loaded documents are added in the background.
+	DefersArchive bool
+	// MemoryMB is the memory_mb of each node, or 0 for its default.
+	MemoryMB int
+	// SavesProfiles saves CPU profiles of the host's busiest nodes in OutputDirectory.
+	SavesProfiles bool
+	ReplicaCount  int
 	// Processors is the GOMAXPROCS of each node.
 	Processors      int
 	OutputDirectory string
@@ -80,6 +86,9 @@ type runner struct {
 	origin time.Time
 	// healTimes holds when each injection healed.
 	healTimes []time.Duration
+	phases    []result.HostPhase
+	// phaseStart and progressSample are from the start of the current phase and from the last line of progress.
+	phaseStart, progressSample usageSample
 
 	// mutex guards Progress and failures.
 	mutex    sync.Mutex
@@ -102,13 +111,18 @@ func RunScenario(ctx context.Context, s *scenario.Scenario, options Options) (*r
 		defer os.RemoveAll(directory)
 	}
 	defer r.stopCluster()
+	r.phaseStart = r.sampleUsage()
 	if err := r.startCluster(ctx, directory); err != nil {
 		return nil, errors.Join(context.Cause(ctx), fmt.Errorf("start the cluster: %w", err))
 	}
-	r.generators = newGeneratorSet(cancel)
+	r.finishPhase("start")
+	r.generators, r.progressSample = newGeneratorSet(cancel), r.phaseStart
 	defer r.generators.stopAll()
 	if err := r.startGenerators(); err != nil {
 		return nil, err
+	}
+	if r.SavesProfiles {
+		go r.profileBusiestNodes(ctx)
 	}
 	return r.measureRun(ctx)
 }
@@ -122,9 +136,8 @@ func newRunner(s *scenario.Scenario, options Options) (*runner, error) {
 	if hostCount > len(plan.Sites) {
 		return nil, fmt.Errorf("--hosts names %d hosts, but the scenario has only %d sites", hostCount, len(plan.Sites))
 	}
-	if options.HostLayout == workload.Ranges && (hostCount%workload.HostsPerRegion != 0 || slices.Min(plan.NodeCounts) < workload.HostsPerRegion) {
-		return nil, fmt.Errorf("--host-layout ranges needs a multiple of %[1]d hosts and at least %[1]d nodes a site, but has %d and %d",
-			workload.HostsPerRegion, hostCount, slices.Min(plan.NodeCounts))
+	if groupSize := plan.CountHostsPerRegion(); options.HostLayout == workload.Ranges && hostCount%groupSize != 0 {
+		return nil, fmt.Errorf("--host-layout ranges needs a multiple of %d hosts, but has %d", groupSize, hostCount)
 	}
 	if (options.Placement == "central" || options.Placement == placementRegional) && !plan.Sites[0].IsCore {
 		return nil, fmt.Errorf("--placement %s needs a core site, but topology.core_sites is 0", options.Placement)
@@ -145,14 +158,19 @@ func newRunner(s *scenario.Scenario, options Options) (*runner, error) {
 }
 
 func (r *runner) measureRun(ctx context.Context) (*result.Result, error) {
+	if err := r.waitForStage(ctx, generator.Opening); err != nil {
+		return nil, err
+	}
+	r.finishPhase("load")
 	if err := r.waitForStage(ctx, generator.Ready); err != nil {
 		return nil, err
 	}
+	r.finishPhase("open")
 	start, err := r.agreeOnStart(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r.origin = start.Add(r.plan.Scenario.Warmup.Duration)
+	r.phaseStart, r.origin = r.sampleUsage(), start.Add(r.plan.Scenario.Warmup.Duration)
 	r.generators.sendToAll(generator.Command{Origin: r.origin})
 
 	s := r.plan.Scenario
@@ -162,6 +180,7 @@ func (r *runner) measureRun(ctx context.Context) (*result.Result, error) {
 	}
 	var group sync.WaitGroup
 	group.Go(func() { r.injectFaults(ctx) })
+	group.Go(func() { r.enableDeferredArchive(ctx) })
 	group.Go(func() { nodeMeasurements.Cost = r.measureCost(ctx) })
 	var load result.HostLoad
 	group.Go(func() { load = r.measureHostLoad(ctx) })
@@ -172,6 +191,7 @@ func (r *runner) measureRun(ctx context.Context) (*result.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.finishPhase("run")
 	r.countOwnerChanges(nodeMeasurements)
 	// Verifying a large run takes minutes, and an interruption must not discard what it has measured.
 	if err := r.buildResult(nodeMeasurements, "the final verification did not finish").Write(r.OutputDirectory); err != nil {
@@ -181,13 +201,14 @@ func (r *runner) measureRun(ctx context.Context) (*result.Result, error) {
 	if err := r.waitForStage(ctx, generator.Finished); err != nil {
 		return nil, err
 	}
+	r.finishPhase("verify")
 	r.waitForOtherHosts(ctx)
 	return r.buildResult(nodeMeasurements), context.Cause(ctx)
 }
 
 // buildResult combines the measurements of the nodes with the latest ones of the generators.
 func (r *runner) buildResult(nodeMeasurements *result.Measurements, otherFailures ...string) *result.Result {
-	measured := &result.Measurements{}
+	measured := &result.Measurements{Phases: slices.Clone(r.phases)}
 	measured.Merge(nodeMeasurements)
 	r.generators.mergeMeasurements(measured)
 	r.mutex.Lock()

@@ -18,19 +18,18 @@ const (
 	Regional HostLayout = "regional"
 	// Spread puts neighbouring sites, and so a document's replicas, on different hosts.
 	Spread HostLayout = "spread"
-	// Ranges divides the nodes of neighbouring sites over HostsPerRegion hosts by their key range.
+	// Ranges divides the nodes of neighbouring sites over World.CountHostsPerRegion hosts by their key range.
 	// Most replication stays on one host, but no single host carries a busy site or its failover.
 	Ranges HostLayout = "ranges"
 )
 
-// HostsPerRegion must divide the host count of the layout Ranges.
-const HostsPerRegion = 4
+const maxHostsPerRegion = 4
 
-// The assumed shares of a run's CPU time.
+// The assumed shares of a run's CPU time. That of the owners includes their clients. That of idle nodes is for each node of a site.
 const (
-	idleNodeShare = 0.25
-	ownerShare    = 0.45
-	replicaShare  = 0.15
+	idleNodeShare = 0.03
+	ownerShare    = 0.6
+	replicaShare  = 0.1
 )
 
 // NodeHosts holds the host index of each node of each site.
@@ -53,11 +52,14 @@ func ListNodesByRange(nodeCount int) []int {
 	return indexes
 }
 
+// CountHostsPerRegion returns a number that must divide the host count of the layout Ranges.
+func (w *World) CountHostsPerRegion() int { return min(maxHostsPerRegion, slices.Min(w.NodeCounts)) }
+
 // AssignHosts places the nodes. hostCount is at most the number of sites.
 func (w *World) AssignHosts(hostCount int, layout HostLayout) NodeHosts {
 	groupSize := 1
 	if layout == Ranges {
-		groupSize = HostsPerRegion
+		groupSize = w.CountHostsPerRegion()
 	}
 	hosts := make(NodeHosts, len(w.Sites))
 	for site, group := range w.assignSites(hostCount/groupSize, layout) {
@@ -89,15 +91,14 @@ func (w *World) assignSites(hostCount int, layout HostLayout) []int {
 // estimateLoads returns each site's share of the CPU time: for its nodes, for its users' documents,
 // and for the replicas of its neighbours' documents.
 func (w *World) estimateLoads() []float64 {
-	totalWeight, totalNodes := 0.0, 0
+	totalWeight := 0.0
 	for site := range w.Sites {
 		totalWeight += w.Sites[site].Weight
-		totalNodes += w.NodeCounts[site]
 	}
 	loads := make([]float64, len(w.Sites))
 	for site := range w.Sites {
 		share := w.Sites[site].Weight / cmp.Or(totalWeight, 1)
-		loads[site] += ownerShare*share + idleNodeShare*float64(w.NodeCounts[site])/float64(totalNodes)
+		loads[site] += ownerShare*share + idleNodeShare*float64(w.NodeCounts[site])/float64(len(w.Sites))
 		for _, neighbour := range w.ListReplicaSites(site)[1:] {
 			loads[neighbour] += replicaShare * share
 		}

@@ -124,12 +124,12 @@ func TestEveryHostGetsSites(t *testing.T) {
 
 func TestRangesLayoutDividesEachSiteOverOneGroupOfHosts(t *testing.T) {
 	plan, _ := buildPlan(t, "")
-	for _, hosts := range plan.AssignHosts(3*HostsPerRegion, Ranges) {
+	for _, hosts := range plan.AssignHosts(3*maxHostsPerRegion, Ranges) {
 		var byRange []int
 		for _, node := range ListNodesByRange(len(hosts)) {
 			byRange = append(byRange, hosts[node])
 		}
-		first := byRange[0] / HostsPerRegion * HostsPerRegion
+		first := byRange[0] / maxHostsPerRegion * maxHostsPerRegion
 		require.Equal(t, []int{first, first + 1, first + 2, first + 3}, slices.Compact(byRange))
 	}
 }
