@@ -147,6 +147,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [tcp-emulation.md](decisions/tcp-emulation.md): packet loss and congestion windows, compared with the kernel.
 - [bench-design.md](decisions/bench-design.md): how the bench measures and checks 45 million edits.
 - [workday.md](decisions/workday.md): an eleventh of the workday and the bad day, and what to fix before the full size.
+- [full-size.md](decisions/full-size.md): the workday and the bad day with 20 million documents, and where their time goes.
 - [catalog.md](decisions/catalog.md): the catalog of replicas, its indexes, and the queue of repair.
 - [baseline.md](decisions/baseline.md): the first build that later versions are measured against.
 - [past-runs.md](decisions/past-runs.md): the benchmark results of earlier builds.
