@@ -65,6 +65,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [client-expiry.md](decisions/client-expiry.md): forgetting past clients without applying a retry twice.
 - [final-answers.md](decisions/final-answers.md): keeping an abandoned attempt from taking effect after its request was answered.
 - [tenant-shares.md](decisions/tenant-shares.md): keeping one tenant's flood from delaying the others.
+- [slow-request-log.md](decisions/slow-request-log.md): explaining a slow request in one log line.
 - [presence.md](decisions/presence.md): keeping cursors correct across moves, failovers and disconnections.
 - [conditional-append.md](decisions/conditional-append.md): keeping nearby editors from starving a distant one.
 - [large-snapshots.md](decisions/large-snapshots.md): writing a large snapshot in parts.

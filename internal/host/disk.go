@@ -1,6 +1,7 @@
 package host
 
 import (
+	"sort"
 	"sync/atomic" //nolint:depguard // MarkSynced runs outside the event loop.
 	"time"
 )
@@ -43,6 +44,19 @@ type Disk struct {
 	completedSyncID atomic.Uint64
 	// lastSyncDuration is how long the last finished sync took.
 	lastSyncDuration time.Duration
+	// slowSyncs holds the last completions that took minSlowSyncDuration, in order.
+	slowSyncs []slowSync
+}
+
+const (
+	minSlowSyncDuration = 10 * time.Millisecond
+	maxSlowSyncCount    = 512
+)
+
+// slowSync is the completion of the syncs from firstID to lastID.
+type slowSync struct {
+	firstID, lastID uint64
+	completedAt     time.Duration
 }
 
 type pendingSync struct {
@@ -86,6 +100,9 @@ func (d *Disk) MarkSynced(syncID uint64) { d.completedSyncID.Store(syncID) }
 
 // HandleSynced runs the callbacks of every sync up to syncID.
 func (d *Disk) HandleSynced(syncID uint64) {
+	if len(d.inProgress) > 0 && d.inProgress[0].id <= syncID && d.clock.Now()-d.inProgress[0].startedAt >= minSlowSyncDuration {
+		d.slowSyncs = append(d.slowSyncs[max(0, len(d.slowSyncs)+1-maxSlowSyncCount):], slowSync{d.inProgress[0].id, syncID, d.clock.Now()})
+	}
 	for len(d.inProgress) > 0 && d.inProgress[0].id <= syncID {
 		callbacks := d.inProgress[0].callbacks
 		d.lastSyncDuration = d.clock.Now() - d.inProgress[0].startedAt
@@ -95,6 +112,22 @@ func (d *Disk) HandleSynced(syncID uint64) {
 			callback()
 		}
 	}
+}
+
+// GetNextSyncID returns the ID that the sync of this turn's writes will have.
+func (d *Disk) GetNextSyncID() uint64 { return d.lastSyncID + 1 }
+
+// FindSlowSyncEnd returns when the sync with syncID completed, or the current time if it is in progress.
+// It returns 0 if the sync was fast, has not started, or is no longer remembered.
+func (d *Disk) FindSlowSyncEnd(syncID uint64) time.Duration {
+	if len(d.inProgress) > 0 && d.inProgress[0].id <= syncID && syncID <= d.lastSyncID {
+		return d.clock.Now()
+	}
+	index := sort.Search(len(d.slowSyncs), func(index int) bool { return d.slowSyncs[index].lastID >= syncID })
+	if index < len(d.slowSyncs) && d.slowSyncs[index].firstID <= syncID {
+		return d.slowSyncs[index].completedAt
+	}
+	return 0
 }
 
 // StallDuration returns how long the oldest unfinished sync has taken, or 0 without one.

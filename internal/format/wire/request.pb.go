@@ -3248,9 +3248,11 @@ type Response struct {
 	// For a ShardCommand with a stop: it names the boot that the shard has registered.
 	IsStopRegistered bool `protobuf:"varint,200,opt,name=is_stop_registered,json=isStopRegistered,proto3" json:"is_stop_registered,omitempty"`
 	// For HistoryRead: the owner's answer, and then the gateway's unless that has a page.
-	HistoryHead   *HistoryHead `protobuf:"bytes,340,opt,name=history_head,json=historyHead,proto3" json:"history_head,omitempty"`
-	Versions      []*Version   `protobuf:"bytes,341,rep,name=versions,proto3" json:"versions,omitempty"`
-	MoreVersions  bool         `protobuf:"varint,342,opt,name=more_versions,json=moreVersions,proto3" json:"more_versions,omitempty"`
+	HistoryHead  *HistoryHead `protobuf:"bytes,340,opt,name=history_head,json=historyHead,proto3" json:"history_head,omitempty"`
+	Versions     []*Version   `protobuf:"bytes,341,rep,name=versions,proto3" json:"versions,omitempty"`
+	MoreVersions bool         `protobuf:"varint,342,opt,name=more_versions,json=moreVersions,proto3" json:"more_versions,omitempty"`
+	// Set if the request was slow at the responder.
+	Timing        *Timing `protobuf:"bytes,480,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3516,6 +3518,68 @@ func (x *Response) GetMoreVersions() bool {
 	return false
 }
 
+func (x *Response) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// Where a request has spent its time.
+type Timing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names of the nodes that the last attempt passed, toward the owner.
+	Route []string `protobuf:"bytes,1,rep,name=route,proto3" json:"route,omitempty"`
+	// Indexed by timing.Stage.
+	StageMs       []uint32 `protobuf:"varint,2,rep,packed,name=stage_ms,json=stageMs,proto3" json:"stage_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Timing) GetRoute() []string {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *Timing) GetStageMs() []uint32 {
+	if x != nil {
+		return x.StageMs
+	}
+	return nil
+}
+
 // Ack acknowledges count consecutive edits with consecutive seqs.
 type Ack struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3532,7 +3596,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3608,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3621,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -3618,7 +3682,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3630,7 +3694,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3643,7 +3707,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -3699,7 +3763,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3775,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3788,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -3771,7 +3835,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3847,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3860,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -3902,7 +3966,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +3978,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +3991,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -4001,7 +4065,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4077,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4090,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -4131,7 +4195,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4207,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4220,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -4235,7 +4299,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4311,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4324,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -4316,7 +4380,7 @@ type VerifiedShardCommand_Update struct {
 
 func (x *VerifiedShardCommand_Update) Reset() {
 	*x = VerifiedShardCommand_Update{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4392,7 @@ func (x *VerifiedShardCommand_Update) String() string {
 func (*VerifiedShardCommand_Update) ProtoMessage() {}
 
 func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4685,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xa5\v\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xd6\v\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -4666,7 +4730,11 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x12is_stop_registered\x18\xc8\x01 \x01(\bR\x10isStopRegistered\x12?\n" +
 	"\fhistory_head\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryHeadR\vhistoryHead\x124\n" +
 	"\bversions\x18\xd5\x02 \x03(\v2\x17.bivane.wire.v1.VersionR\bversions\x12$\n" +
-	"\rmore_versions\x18\xd6\x02 \x01(\bR\fmoreVersions\"\xa0\x01\n" +
+	"\rmore_versions\x18\xd6\x02 \x01(\bR\fmoreVersions\x12/\n" +
+	"\x06timing\x18\xe0\x03 \x01(\v2\x16.bivane.wire.v1.TimingR\x06timing\"9\n" +
+	"\x06Timing\x12\x14\n" +
+	"\x05route\x18\x01 \x03(\tR\x05route\x12\x19\n" +
+	"\bstage_ms\x18\x02 \x03(\rR\astageMs\"\xa0\x01\n" +
 	"\x03Ack\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
@@ -4801,7 +4869,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),                   // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),                      // 1: bivane.wire.v1.ErrorCode
@@ -4841,24 +4909,25 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*DocumentPart)(nil),                // 35: bivane.wire.v1.DocumentPart
 	(*Restore)(nil),                     // 36: bivane.wire.v1.Restore
 	(*Response)(nil),                    // 37: bivane.wire.v1.Response
-	(*Ack)(nil),                         // 38: bivane.wire.v1.Ack
-	(*Edit)(nil),                        // 39: bivane.wire.v1.Edit
-	(*Ancestor)(nil),                    // 40: bivane.wire.v1.Ancestor
-	(*Page)(nil),                        // 41: bivane.wire.v1.Page
-	(*Location)(nil),                    // 42: bivane.wire.v1.Location
-	(*Error)(nil),                       // 43: bivane.wire.v1.Error
-	(*Interest)(nil),                    // 44: bivane.wire.v1.Interest
-	(*Delivery)(nil),                    // 45: bivane.wire.v1.Delivery
-	(*VerifiedShardCommand_Update)(nil), // 46: bivane.wire.v1.VerifiedShardCommand.Update
-	(*PublishSummaries)(nil),            // 47: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),                   // 48: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),               // 49: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),                 // 50: bivane.wire.v1.ReadChanges
-	(*Node)(nil),                        // 51: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),                 // 52: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),                      // 53: bivane.wire.v1.Record
-	(*Summary)(nil),                     // 54: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),                 // 55: bivane.wire.v1.SummaryPage
+	(*Timing)(nil),                      // 38: bivane.wire.v1.Timing
+	(*Ack)(nil),                         // 39: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 40: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 41: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 42: bivane.wire.v1.Page
+	(*Location)(nil),                    // 43: bivane.wire.v1.Location
+	(*Error)(nil),                       // 44: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 45: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 46: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 47: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 48: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 49: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 50: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 51: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 52: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 53: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 54: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 55: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 56: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
@@ -4874,67 +4943,68 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	31, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
 	36, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
 	24, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	47, // 13: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	48, // 14: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	49, // 15: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	50, // 16: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	48, // 13: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	49, // 14: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	50, // 15: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	51, // 16: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
 	11, // 17: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
 	3,  // 18: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
 	9,  // 19: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
 	8,  // 20: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
 	6,  // 21: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
 	18, // 22: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	44, // 23: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	45, // 23: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
 	14, // 24: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
 	33, // 25: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	40, // 26: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
-	41, // 27: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	41, // 26: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
+	42, // 27: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
 	15, // 28: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	43, // 29: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	44, // 29: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
 	19, // 30: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
 	18, // 31: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	51, // 32: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	52, // 33: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	52, // 34: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	52, // 35: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	53, // 36: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	54, // 37: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	52, // 32: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	53, // 33: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	53, // 34: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	53, // 35: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	54, // 36: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	55, // 37: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
 	26, // 38: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
-	46, // 39: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	47, // 39: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
 	30, // 40: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	52, // 41: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	53, // 41: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
 	34, // 42: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
 	17, // 43: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	39, // 44: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	40, // 44: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
 	7,  // 45: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
 	35, // 46: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	43, // 47: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	53, // 48: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	38, // 49: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	41, // 50: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	42, // 51: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	53, // 52: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	44, // 47: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	54, // 48: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	39, // 49: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	42, // 50: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	43, // 51: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	54, // 52: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
 	15, // 53: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
 	32, // 54: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
 	34, // 55: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
 	33, // 56: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
 	7,  // 57: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	55, // 58: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	56, // 58: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
 	12, // 59: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
 	13, // 60: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
-	17, // 61: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	39, // 62: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	53, // 63: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 64: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 65: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 66: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	41, // 67: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	43, // 68: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	38, // 61: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
+	17, // 62: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	40, // 63: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	54, // 64: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 65: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 66: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 67: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	42, // 68: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	44, // 69: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -4971,15 +5041,15 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[9].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[30].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[31].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[38].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[41].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[39].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/service"
+	"github.com/bivane/fabric/internal/serving/timing"
 )
 
 const (
@@ -32,8 +33,12 @@ type arrival struct {
 	admittedBytes int
 	// forwardCount includes the forwards from this node that failed (I5).
 	forwardCount uint32
-	hasWaited    bool
-	hasForwarded bool
+	// arrivedAt is when the request reached this node, and dequeuedAt when it left the queue of its class.
+	arrivedAt, dequeuedAt, forwardedAt time.Duration
+	service                            timing.Service
+	// forwardTarget is nil until this node has forwarded the request.
+	forwardTarget *link.Peer
+	hasWaited     bool
 	// isInDoubt is set once a forward has ended without a result, and so may have taken effect.
 	isInDoubt bool
 	outcome   outcome
@@ -73,13 +78,14 @@ func ClassifyRequest(request *wire.Request) admission.Class {
 // carries it has the priority of a commit, which the request must not inherit.
 func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	request := message.GetRequest()
-	sizeBytes, receivedAt := request.SizeVT(), r.env.Clock.Now()-request.GetElapsed()
+	sizeBytes, arrivedAt := request.SizeVT(), r.env.Clock.Now()
 	if !from.IsSelf() {
-		receivedAt -= r.env.Admission.GetEventWait()
+		arrivedAt -= r.env.Admission.GetEventWait()
 	}
+	receivedAt := arrivedAt - request.GetElapsed()
 	arrived := &arrival{
 		router: r, from: from, fromBootID: from.BootID(), message: message, request: request, forwardCount: request.ForwardCount,
-		receivedAt: receivedAt, deadline: receivedAt + GetTimeout(sizeBytes),
+		receivedAt: receivedAt, deadline: receivedAt + GetTimeout(sizeBytes), arrivedAt: arrivedAt, dequeuedAt: r.env.Clock.Now(),
 	}
 	if arrived.joinEarlierCopy() {
 		return
@@ -104,8 +110,13 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	r.admitted[arrived] = struct{}{}
 	r.sweepTimer.RunWithin(max(0, arrived.deadline-r.env.Clock.Now()) + minSweepDelay)
 	r.env.Admission.Post(class, func() {
-		r.env.Admission.UseShare(tenant, class, service.EstimateCost(request), arrived.dispatchRequest)
+		r.env.Admission.UseShare(tenant, class, service.EstimateCost(request), arrived.leaveQueue)
 	})
+}
+
+func (a *arrival) leaveQueue() {
+	a.dequeuedAt = a.router.env.Clock.Now()
+	a.dispatchRequest()
 }
 
 // dispatchRequest runs after each wait of the request: in the queue, for an election or for a forward.
@@ -128,6 +139,7 @@ func (a *arrival) dispatchRequest() {
 
 func (a *arrival) replyToSender(response *wire.Response) {
 	a.releaseBytes()
+	a.addTiming(response)
 	if a.outcome = outcomeFailed; response.Error == nil {
 		a.outcome = outcomeSucceeded
 	}

@@ -24,7 +24,7 @@ func (t *route) sendRequest(pending *pendingRequest) {
 		t.router.handler.HandleEditorOpen(t.key, target)
 		t.router.links.DialSuccessor(t.record)
 	}
-	pending.target, pending.attemptNumber = target, t.attemptNumber
+	pending.target, pending.attemptNumber, pending.sentAt = target, t.attemptNumber, now
 	pending.call = target.GetQueue(class).Call(wire.NewRequestMessage(t.key, request), MaxTimeout, func(reply *wire.Message, _ error) {
 		pending.call = nil
 		t.handleResponse(pending, reply.GetResponse())

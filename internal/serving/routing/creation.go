@@ -37,7 +37,7 @@ func (t *route) createDocument(creator *pendingRequest, isSpeculative bool, done
 	t.router.handler.CreateDocument(Creation{t.key, creator.request, isSpeculative, shouldRegister}, func(record *wire.Record, failure *wire.Error) {
 		done(record, failure)
 		if creator.hasCreated(record) && creator.request.GetCreate() != nil && t.removeRequest(creator) {
-			creator.finish(&wire.Response{Created: true, LookupHops: creator.lookupHops}, nil)
+			creator.finish(t.router.env, &wire.Response{Created: true, LookupHops: creator.lookupHops}, nil)
 		}
 	})
 }

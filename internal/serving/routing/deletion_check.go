@@ -37,7 +37,7 @@ func (r *Router) FindTombstone(key string) *wire.Record {
 // finishRequest answers a request that the route has removed.
 func (t *route) finishRequest(pending *pendingRequest, response *wire.Response, responder *link.Peer) {
 	if response.Error.GetCode() != wire.ErrorCode_ERROR_CODE_DELETED {
-		pending.finish(response, responder)
+		pending.finish(t.router.env, response, responder)
 		return
 	}
 	router := t.router
@@ -90,7 +90,7 @@ func (c *deletionCheck) releaseAnswers(registered *wire.Record) {
 				"the document's home shard was revived, and has not confirmed that the document is deleted")
 		}
 		router.statistics.PendingRequests--
-		answer.pending.finish(answer.response, answer.responder)
+		answer.pending.finish(router.env, answer.response, answer.responder)
 	}
 }
 

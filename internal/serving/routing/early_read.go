@@ -30,7 +30,7 @@ func (t *route) sendEarlyRead(voters []*link.Peer) {
 	env, pending := t.router.env, t.requests[index]
 	t.lookup.hasSentEarlyRead, pending.earlyID = true, env.NewID()
 	request := CopyRequest(pending.request)
-	request.EarlyId = pending.earlyID
+	request.EarlyId, pending.sentAt = pending.earlyID, env.Clock.Now()
 	request.SetElapsed(env.Clock.Now() - pending.receivedAt)
 	for _, voter := range voters[:min(len(voters), earlyReadPathCount)] {
 		sendIfConnected(voter, t.key, &wire.EarlyRead{Origin: env.Self.Name, OriginBootId: env.BootID, Request: request})

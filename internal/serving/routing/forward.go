@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/serving/timing"
 )
 
 // serveOrForward serves the request if this node is the owner. Otherwise it forwards the request, waits
@@ -25,8 +26,9 @@ func (a *arrival) serveOrForward() {
 	}
 	if replica != nil && replica.IsOwner() && !replica.Configuration().Deleted && !a.lacksQuorum(replica) {
 		replica.MarkServed()
+		a.service = timing.StartService(router.env)
 		request := a.request
-		if a.hasForwarded {
+		if a.forwardTarget != nil {
 			request = stampRequest(request, replica.Record(), true)
 			request.ForwardCount, request.EntrySite = a.request.ForwardCount, a.request.EntrySite
 		}
@@ -89,7 +91,7 @@ func (a *arrival) sendRedirect(record *wire.Record, isCutOff bool) {
 
 // mayForward applies I5: along a strictly newer record, or once for each version from a replica.
 func (a *arrival) mayForward(replica *replication.Replica, record *wire.Record) bool {
-	if record == nil || a.isEarly() || a.hasForwarded || a.forwardCount >= MaxForwardCount {
+	if record == nil || a.isEarly() || a.forwardTarget != nil || a.forwardCount >= MaxForwardCount {
 		return false
 	}
 	owner := a.router.links.GetPeer(location.Owner(record))
@@ -117,12 +119,12 @@ func (a *arrival) getFollowedVersion() location.Version {
 func (a *arrival) forwardRequest(record *wire.Record) {
 	router, key := a.router, a.message.Key
 	a.forwardCount++
-	a.hasForwarded = true
 	request := stampRequest(a.request, record, false)
 	request.ForwardCount, request.EntrySite = a.forwardCount, GetEntrySite(a.from, a.request)
 	request.Relayed = location.VersionOf(record) == a.getFollowedVersion()
 	assertProgress(key, a.request, request)
 	owner := router.links.GetPeer(location.Owner(record))
+	a.forwardTarget, a.forwardedAt = owner, router.env.Clock.Now()
 	request.SetElapsed(router.env.Clock.Now() - a.receivedAt)
 	owner.Call(wire.NewRequestMessage(key, request), a.deadline-router.env.Clock.Now(), func(reply *wire.Message, err error) {
 		response := reply.GetResponse()

@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/serving/timing"
 )
 
 // localAppends serves the appends to documents that this node owns, which most edits are. They
@@ -27,6 +28,7 @@ type localAppend struct {
 	key      string
 	next     *localAppend
 	response *wire.Response
+	service  timing.Service
 	hasEnded bool
 }
 
@@ -48,7 +50,7 @@ func (l *localAppends) serveIfOwned(key string, pending *pendingRequest) bool {
 		len(router.blockingVoters) > 0 && router.isQuorumOverdue(replica) {
 		return false
 	}
-	added := &localAppend{pendingRequest: *pending, key: key}
+	added := &localAppend{pendingRequest: *pending, key: key, service: timing.StartService(router.env)}
 	if l.first == nil {
 		l.first = added
 	} else {
@@ -114,6 +116,9 @@ func (l *localAppends) handleResponse(ended *localAppend, response *wire.Respons
 
 func (l *localAppends) answerAppend(ended *localAppend, response *wire.Response) {
 	l.removeAppend(ended)
+	if env := l.router.env; timing.IsNeeded(response, env.Clock.Now()-ended.submittedAt) {
+		timing.Extend(response).AddService(env, ended.service, ended.submittedAt)
+	}
 	ended.response, l.answered = response, append(l.answered, ended)
 	l.replyTimer.RunWithin(0)
 }

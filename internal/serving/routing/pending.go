@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 )
@@ -31,6 +32,10 @@ type pendingRequest struct {
 	sizeBytes int
 	// receivedAt is when the gateway received the request, on this node's clock.
 	receivedAt, deadline time.Duration
+	// submittedAt is when the router got the request, and sentAt when it sent the last call.
+	submittedAt, sentAt time.Duration
+	// awaited is the target of the call that was in flight when the route failed the request, or nil.
+	awaited *link.Peer
 	// call is the one copy in flight, or nil. target and attemptNumber describe the last call.
 	call          *link.Call
 	target        *link.Peer
@@ -73,7 +78,8 @@ func (p *pendingRequest) staysInFlight(hasRouteFailed bool) bool {
 		!hasRouteFailed && p.request.GetShardBatchRead() != nil
 }
 
-func (p *pendingRequest) finish(response *wire.Response, responder *link.Peer) {
+func (p *pendingRequest) finish(env *host.Environment, response *wire.Response, responder *link.Peer) {
+	p.addTiming(env, response, responder)
 	if p.effect != effectNone {
 		ResolveRetry(p.request, response)
 	}
@@ -144,6 +150,7 @@ func (t *route) failRequests(requests []*pendingRequest, failure *wire.Error) {
 	for _, pending := range slices.Clone(requests) {
 		if t.removeRequest(pending) {
 			if pending.call != nil {
+				pending.awaited = pending.target
 				pending.abandonAttempt()
 			}
 			t.finishRequest(pending, &wire.Response{Error: failure, RedirectCount: pending.redirectCount, LookupHops: pending.lookupHops}, nil)

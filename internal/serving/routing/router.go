@@ -122,6 +122,7 @@ func (r *Router) Submit(key string, request *wire.Request, done func(response *w
 	r.AssignRequestID(request)
 	sizeBytes, receivedAt := request.SizeVT(), r.env.Clock.Now()-request.GetElapsed()
 	pending := pendingRequest{request: request, done: done, sizeBytes: sizeBytes, receivedAt: receivedAt, deadline: receivedAt + GetTimeout(sizeBytes)}
+	pending.submittedAt = r.env.Clock.Now()
 	r.statistics.PendingRequests++
 	if !r.local.serveIfOwned(key, &pending) {
 		r.routeRequest(key, new(pending))

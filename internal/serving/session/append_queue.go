@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
+	"github.com/bivane/fabric/internal/serving/timing"
 )
 
 // slowAnswerDelay exceeds the ack latency of any owner that is neither busy nor failing over.
@@ -118,8 +119,14 @@ func (q *appendQueue) checkExpiry(oldest *queuedAppend) {
 	remaining := oldest.receivedAt + routing.GetTimeout(oldest.edits.SizeVT()) - q.manager.env.Clock.Now()
 	q.scheduleReview(max(remaining, 0))
 	if remaining <= 0 {
-		q.finishAppend(oldest, wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the append timed out behind an earlier one"))
+		response := wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the append timed out behind an earlier one")
+		q.logAppend(oldest, q.manager.env.Clock.Now(), response)
+		q.finishAppend(oldest, response)
 	}
+}
+
+func (q *appendQueue) logAppend(queued *queuedAppend, startedAt time.Duration, response *wire.Response) {
+	q.manager.slowLog.RecordResponse(timing.Request{Key: q.key, Operation: "append", ReceivedAt: queued.receivedAt, StartedAt: startedAt}, response)
 }
 
 // sendBatch sends one request with the append at index and those that can join it, and returns their number.
@@ -143,6 +150,7 @@ func (q *appendQueue) sendBatch(index int) int {
 func (q *appendQueue) handleResponse(first *queuedAppend, appendCount int, wasOldest bool, response *wire.Response) {
 	response.Error, q.routeToken = checkHistory(q.historyID, response), nil
 	q.wasLastAnswerSlow = q.manager.env.Clock.Now()-first.sentAt >= slowAnswerDelay
+	q.logAppend(first, first.sentAt, response)
 	index, failure := slices.Index(q.unfinished, first), response.Error
 	isAnswered := wasOldest || !mayHaveOvertaken(failure)
 	var nextClientSeq uint64

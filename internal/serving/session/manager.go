@@ -17,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
+	"github.com/bivane/fabric/internal/serving/timing"
 )
 
 // Interest versions count up from the top versionBits of the random boot ID, so a release for an
@@ -51,6 +52,7 @@ type Manager struct {
 	router  *routing.Router
 	handler Handler
 	cache   *cache.Cache
+	slowLog *timing.Log
 
 	feeds      map[feedID]*feed
 	localPages localPages
@@ -69,7 +71,7 @@ type Manager struct {
 func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overlay, router *routing.Router, handler Handler) *Manager {
 	m := &Manager{
 		env: env, links: links, overlay: ring, router: router, handler: handler, interestVersion: env.BootID >> (64 - versionBits),
-		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{},
+		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{}, slowLog: timing.NewLog(env),
 		fenceCounts: map[fenceID]uint64{}, knownSeqs: map[string]uint64{},
 	}
 	m.cache = cache.New(env, cache.Sources{ReadReplica: handler.ReadReplica, ChooseUpstream: m.chooseUpstream})
@@ -86,13 +88,22 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 		m.createWithGeneratedID(documentID, request, done)
 		return
 	}
-	if request.GetListDocuments() != nil || request.GetReadChanges() != nil {
-		m.handler.SubmitQuery(request, done)
+	if request.GetReadChanges() != nil {
+		m.handler.SubmitQuery(request, done) // A long poll is slow on purpose.
 		return
 	}
-	key := location.DocumentKey(documentID)
+	key, now := location.DocumentKey(documentID), m.env.Clock.Now()
+	logged := timing.Request{Key: key, Operation: timing.GetOperationName(request), ReceivedAt: now - request.GetElapsed(), StartedAt: now}
+	if request.GetListDocuments() != nil {
+		m.handler.SubmitQuery(request, func(response *wire.Response) {
+			m.slowLog.RecordResponse(logged, response)
+			done(response)
+		})
+		return
+	}
 	respond := func(response *wire.Response, _ *link.Peer) {
 		response.Error = checkHistory(request.HistoryId, response)
+		m.slowLog.RecordResponse(logged, response)
 		done(response)
 	}
 	if request.GetRead() == nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
+	"github.com/bivane/fabric/internal/serving/timing"
 )
 
 // phase is a step in the life of a session. It only advances, and phaseClosed may follow any other.
@@ -133,7 +134,11 @@ func (s *session) catchUp() {
 		request.HistoryId = s.options.HistoryID // Another history refuses the session, so it must not get the flag.
 	}
 	request.SetElapsed(s.feed.manager.env.Clock.Now() - s.readStartedAt)
-	s.demand = s.feed.manager.cache.Read(s.feed.key, request, s.feed, cache.SmallPage, s.handleRead)
+	logged := timing.Request{Key: s.feed.key, Operation: "open", ReceivedAt: s.readStartedAt, StartedAt: s.feed.manager.env.Clock.Now()}
+	s.demand = s.feed.manager.cache.Read(s.feed.key, request, s.feed, cache.SmallPage, func(response *wire.Response) {
+		s.feed.manager.slowLog.RecordResponse(logged, response)
+		s.handleRead(response)
+	})
 }
 
 // startReadTimer tells the listener if its next page is still deferred or in transfer at readTimeout, of which

@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/routing"
+	"github.com/bivane/fabric/internal/serving/timing"
 )
 
 const (
@@ -34,6 +35,8 @@ type submission struct {
 	router     *link.Peer
 	done       func(*wire.Response, *link.Peer)
 	receivedAt time.Duration
+	// submittedAt and sentAt are the times of the first and the last attempt.
+	submittedAt, sentAt time.Duration
 	// isRetry is set once an earlier attempt may have taken effect.
 	isRetry bool
 	// isRepetition is set if an earlier submission was abandoned. Its attempts may have had a count that the cache has lost.
@@ -49,7 +52,7 @@ func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wir
 	}
 	m.router.AssignRequestID(request)
 	submitted := submission{manager: m, key: key, request: request, done: done, receivedAt: m.env.Clock.Now() - request.GetElapsed()}
-	submitted.isRepetition = request.HasAbandonedAttempt
+	submitted.isRepetition, submitted.submittedAt = request.HasAbandonedAttempt, m.env.Clock.Now()
 	if !request.IsFencedByClient {
 		request.FenceCount = m.fenceCounts[submitted.getFenceID()]
 	}
@@ -69,7 +72,7 @@ func (s submission) getRemainingTime() time.Duration {
 
 func (s submission) sendAttempt() {
 	m, request, peer := s.manager, s.request, s.manager.findRouterPeer(s.key)
-	s.router = peer
+	s.router, s.sentAt = peer, m.env.Clock.Now()
 	request.SetElapsed(m.env.Clock.Now() - s.receivedAt)
 	if request.GetAppend() != nil && peer.IsSelf() {
 		m.router.Submit(s.key, request, s.handleResponse)
@@ -111,7 +114,18 @@ func (s submission) handleResponse(response *wire.Response, responder *link.Peer
 		routing.ResolveRetry(s.request, response)
 	}
 	if !s.request.GetAppend().GetIsAnonymous() || !s.renewKnownSeq(response) {
+		s.addTiming(response, timing.Network)
 		s.done(response, responder)
+	}
+}
+
+// addTiming adds to lastStage the time of the last attempt that response does not explain.
+func (s submission) addTiming(response *wire.Response, lastStage timing.Stage) {
+	if duration := s.manager.env.Clock.Now() - s.submittedAt; timing.IsNeeded(response, duration) {
+		stages := timing.Extend(response)
+		stages.PrependNode(s.router.Node().Name)
+		stages.AddDuration(timing.Routing, s.sentAt-s.submittedAt)
+		stages.AddRemainder(lastStage, duration)
 	}
 }
 
@@ -142,7 +156,9 @@ func (s submission) copyRequest() *wire.Request {
 // retryAfter sends next after delay, or answers the request with failure if its deadline comes first.
 func (s submission) retryAfter(delay time.Duration, next *wire.Request, failure *wire.Error) {
 	if delay >= s.getRemainingTime() {
-		s.done(&wire.Response{Error: failure}, nil)
+		response := &wire.Response{Error: failure}
+		s.addTiming(response, timing.Unanswered)
+		s.done(response, nil)
 		return
 	}
 	s.request = next
