@@ -78,3 +78,13 @@ a disk now counts no acknowledgement for 3 s after it joins.
 
 Of 200,000 seeds at 8e8620d, two failed, and neither lost or reordered an edit. Seed 11413202 crashed a monitor, which is fixed. In seed 11011657 a subscriber
 behind an uplink of 88 KB/s stays silent for too long. Seed 6300292, from an earlier sweep, has a silence of 15 s after a pause at a CPU slowdown of 75. Neither is fixed.
+
+## Seeds 901312 and 903975
+
+| Seed | Cause | Change |
+|---|---|---|
+| 901312 | The monitor. Damage erased a replica's stored state after the boot had read it. The monitor looked the replica up on the disk, ignored the holders' answers, and took a correct resumption for a survey | It identifies a replica by the query |
+| 903975 | The fabric. An owner with a low disk had been cut off from the archivers for 0.4 s, and its snapshot discarded unarchived edits on every replica. No alert followed, because the document had no mark yet | A low disk costs history only after 5 minutes of failed uploads, and that snapshot commits a mark |
+
+A review of the monitor's rule for resumptions found three ways in which it could accept an unsafe one. It counted no leadership as a promise, although a leader counts its own vote and log without a message.
+It took a higher term on the disk as proof of a later boot's acknowledgements. And it counted confirmations from nodes that were no members. All three are closed.

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
@@ -129,4 +132,27 @@ func TestCopyOfAStoppedDiskDoesNotResumeWithAVoterThatHasSeenALaterBoot(t *testi
 			s.healAndVerify()
 		})
 	}
+}
+
+// The catalog is resident, so the replica resumes from memory. It lags as it did at its stop, which is no violation.
+func TestLaggingReplicaResumesAlthoughDamageErasesItsStoredState(t *testing.T) {
+	s := newScript(t)
+	s.dropStep(stepReserve, anySite, anySite)
+	s.dropStep(stepAppend, anySite, "C")
+	s.stopSiteCleanly("C")
+	s.writeAt("A")
+	node := s.getNode("C")
+	node.Start()
+	s.runUntilStep(stepQuery, "C", anySite)
+	damaged := disk.NewPointRange(disk.TableReplicaState.Key(s.key))
+	require.True(t, s.monitor.AdmitDamage(node, damaged))
+	node.Disk.InjectDamage(damaged)
+	s.runFor(time.Second)
+
+	heal := s.partitionSites("A", anySite)
+	node.Do(func() { getFabric(node).Engine().Load(s.key).AwaitOwner(func() {}) })
+	s.runUntilStep(stepPreVote, "C", anySite)
+	heal()
+	scrubDisks([]*world.Node{node})
+	s.healAndVerify()
 }

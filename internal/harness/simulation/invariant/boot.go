@@ -24,8 +24,8 @@ type bootHistory struct {
 	replicas map[replicaName]*replicaHistory
 	// stoppedBootID is the boot that has stopped cleanly on this disk, or 0.
 	stoppedBootID uint64
-	// keysByPosition holds the keys of the replicas that were stored at the start.
-	keysByPosition map[uint64]string
+	// storedByPosition holds the replicas that were stored at the start.
+	storedByPosition map[uint64]storedReplica
 	// undeliveredQueries holds the batches that the boot has sent and no node has received, by call ID.
 	undeliveredQueries map[uint64][]*wire.QueryBatch
 	// queries holds the boot's delivered batches. Each peer has its own call IDs, so two batches
@@ -37,6 +37,11 @@ type bootHistory struct {
 }
 
 type replicaName struct{ groupID, replicaID uint64 }
+
+type storedReplica struct {
+	key  string
+	name replicaName
+}
 
 // namedCall identifies the peer as a link does, by its name. Any machine with that name may answer.
 type namedCall struct {
@@ -71,7 +76,7 @@ type replicaHistory struct {
 func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *bootHistory {
 	b := &bootHistory{
 		Store: env.Disk.Store, written: node.Disk.Written(), number: len(monitor.bootLossCounts), monitor: monitor, node: node, env: env,
-		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{}, keysByPosition: map[uint64]string{},
+		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{}, storedByPosition: map[uint64]storedReplica{},
 		undeliveredQueries: map[uint64][]*wire.QueryBatch{},
 		queries:            map[namedCall][]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
 	}
@@ -80,7 +85,7 @@ func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *
 		node.Disk.Synced().Scan(start, end, func(storeKey, value []byte) bool {
 			key, state := b.decodeReplica(storeKey, value)
 			group := monitor.GetGroup(key)
-			b.keysByPosition[location.Position(key)] = key
+			b.storedByPosition[location.Position(key)] = storedReplica{key, getReplicaName(state)}
 			b.replicas[getReplicaName(state)] = &replicaHistory{
 				isRecovering: true, configurationCount: len(group.configurations),
 				committed: group.LastCommitted(), candidates: map[uint64]raft.Position{},

@@ -13,7 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// promiseHistory holds, by boot number, the highest term of a replica's votes and acks, and the highest
+// promiseHistory holds, by boot number, the highest term of a replica's votes, acks and leaderships, and the highest
 // index that it has acknowledged in that term.
 type promiseHistory map[int]raft.Position
 
@@ -27,7 +27,17 @@ func (h promiseHistory) getHighest(lastBootNumber int, floor raft.Position) raft
 	return floor
 }
 
-// notePromise takes a granted vote or an ack.
+// hasPromiseBetween reports whether a boot after firstBootNumber and before lastBootNumber has made a promise.
+func (h promiseHistory) hasPromiseBetween(firstBootNumber, lastBootNumber int) bool {
+	for bootNumber := range h {
+		if firstBootNumber < bootNumber && bootNumber < lastBootNumber {
+			return true
+		}
+	}
+	return false
+}
+
+// notePromise takes a granted vote, an ack, or a leader's append. A leader counts its own vote and log without a message.
 func (g *Group) notePromise(bootNumber int, response *wire.RaftMessage) {
 	promise := raft.Position{Term: response.Term}
 	if raftpb.MessageType(response.Type) == raftpb.MsgAppResp {
@@ -65,6 +75,10 @@ func (b *bootHistory) hasKeptPromises(key string, replica *replicaHistory) bool 
 	promise := history.getHighest(math.MaxInt, raft.Position{})
 	if replica.promiseAtAcceptance != nil {
 		promise = history.getHighest(b.number, *replica.promiseAtAcceptance)
+	}
+	// A higher term on the disk does not show that the disk has the entries which such a boot acknowledged.
+	if history.hasPromiseBetween(b.monitor.bootNumbers[b.stoppedBootID], b.number) {
+		return false
 	}
 	return state.Term > promise.Term || b.mayLackSyncedKeys(key) ||
 		state.Term == promise.Term && replication.HasStoredEntry(b.written, state, raft.Position{Index: promise.Index})

@@ -14,11 +14,11 @@ func (b *bootHistory) noteMatches(answered namedCall, matches []wire.Fingerprint
 			continue // The reply is to a call of another boot or machine.
 		}
 		for index, position := range batch.Positions {
-			state := ReadState(b.written, b.keysByPosition[position])
-			if state == nil || matches[index] == wire.FingerprintMatch_FINGERPRINT_MATCH_DIFFERENT {
+			replica := b.replicas[b.storedByPosition[position].name]
+			if replica == nil || matches[index] == wire.FingerprintMatch_FINGERPRINT_MATCH_DIFFERENT {
 				continue
 			}
-			if replica := b.replicas[getReplicaName(state)]; !slices.Contains(replica.reporters, answered.peerName) {
+			if !slices.Contains(replica.reporters, answered.peerName) {
 				replica.reporters = append(replica.reporters, answered.peerName)
 			}
 		}
@@ -29,14 +29,17 @@ func (b *bootHistory) noteMatches(answered namedCall, matches []wire.Fingerprint
 // everything that was committed before the boot (I8).
 func (b *bootHistory) checkRecoveryMarks(marks *wire.RecoveryMarks) {
 	for _, position := range marks.Positions {
-		key := b.keysByPosition[position]
-		state := ReadState(b.written, key)
-		// The replica may have been written or removed since, in the same turn.
-		if state == nil || !b.replicas[getReplicaName(state)].isRecovering {
+		stored := b.storedByPosition[position]
+		key, replica := stored.key, b.replicas[stored.name]
+		// The replica may have been written since, in the same turn.
+		if replica == nil || !replica.isRecovering {
 			continue
 		}
-		replica := b.replicas[getReplicaName(state)]
 		replica.isRecovering = false
+		state := ReadState(b.written, key)
+		if state == nil {
+			continue // It was removed in the same turn, or damage has erased its state.
+		}
 		b.checkReporters(key, replica)
 		if last := (raft.Position{Term: state.CheckpointTerm, Index: state.CheckpointIndex}); last.IsBefore(replica.committed) && !b.mayLackSyncedKeys(key) {
 			b.monitor.reportf("I8 recovery of a stale log by its fingerprint", "%s recovered %s at %v, which had committed %v", b.node, key, last, replica.committed)

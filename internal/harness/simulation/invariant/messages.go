@@ -119,6 +119,9 @@ func (b *bootHistory) checkRaftMessage(key string, message *wire.RaftMessage) {
 		b.monitor.reportf("I8 support for a stale log",
 			"%s sent %s for %s, which had committed %v before the boot", b.node, messageType, key, replica.committed)
 	}
+	if messageType == raftpb.MsgApp && ReadState(b.node.Disk.Synced(), key).GetTerm() >= message.Term {
+		b.monitor.GetGroup(key).notePromise(b.number, message)
+	}
 	if message.Reject || messageType != raftpb.MsgAppResp && messageType != raftpb.MsgVoteResp || replica.isRemoved || replica.isQuarantined {
 		return
 	}

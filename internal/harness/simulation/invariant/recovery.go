@@ -8,7 +8,8 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// visitReports calls visit for each of reports that answers a query of this boot about a stored replica.
+// visitReports calls visit for each of reports that answers a query of this boot about one of its replicas.
+// It does not read the disk, where damage may have erased a state that the node still has in memory.
 func (b *bootHistory) visitReports(
 	answered namedCall, reports []*wire.Report, visit func(key string, replicaID uint64, replica *replicaHistory, report *wire.Report),
 ) {
@@ -17,8 +18,8 @@ func (b *bootHistory) visitReports(
 			continue // The reply is to a call of another boot or machine.
 		}
 		for index, query := range batch.Queries {
-			if state := ReadState(b.written, query.Key); state != nil {
-				visit(query.Key, state.ReplicaId, b.replicas[getReplicaName(state)], reports[index])
+			if replica := b.replicas[replicaName{query.GroupId, query.AskerId}]; replica != nil {
+				visit(query.Key, query.AskerId, replica, reports[index])
 			}
 		}
 	}
@@ -52,7 +53,10 @@ func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 	stored := ReadState(b.written, key).Record.Configuration
 	hasToken := len(replica.acceptors) > 0 && location.HasQuorum(stored, hasAccepted)
 	// The member that it does without may have answered an earlier survey of this boot.
-	isConfirmed := len(replica.confirmers) >= max(1, len(stored.Members)-2)
+	unconfirmed := slices.DeleteFunc(slices.Clone(stored.Members), func(member *wire.Member) bool {
+		return member.Node.Name == b.env.Self.Name || slices.Contains(replica.confirmers, member.Node.Name)
+	})
+	isConfirmed := len(unconfirmed) <= 1 && len(stored.Members) >= location.MinVoterCount
 	// A replica that resumes is exactly as it was at its stop, when it may have been lagging.
 	if (hasToken || isConfirmed) && b.hasKeptPromises(key, replica) {
 		replica.committed = raft.Position{}
