@@ -56,6 +56,7 @@ type archiverSet struct {
 	nearestUntil time.Duration
 	// isDown is set from the failure of an upload until that of a probe has succeeded.
 	isDown     bool
+	downSince  time.Duration
 	probeCount int
 }
 
@@ -152,7 +153,7 @@ func (s *archiverSet) uploadObject(call *wire.ArchiveCall, done func(isStored bo
 	s.submitCall(call, s.env.Clock.Now()+attemptCount*uploadTimeout, func(response *wire.Response) {
 		if response.Error != nil && !s.isDown {
 			s.env.Logger.Warn("uploads to the archive fail; edits stay on their replicas until it returns", "error", response.Error.Message)
-			s.isDown, s.probeCount = true, 0
+			s.isDown, s.downSince, s.probeCount = true, s.env.Clock.Now(), 0
 			s.scheduleProbe()
 		}
 		done(response.Error == nil)

@@ -47,7 +47,7 @@ type Uploader struct {
 
 // GetPolicy implements duty.Worker.
 func (u *Uploader) GetPolicy() duty.Policy {
-	return duty.Policy{Interval: u.archivers.interval, MaxBytes: maxPendingBytes, IsBlocked: u.archivers.isDown}
+	return duty.Policy{Interval: u.archivers.interval, MaxBytes: maxPendingBytes, IsBlocked: u.archivers.isDown, BlockedSince: u.archivers.downSince}
 }
 
 // Run implements duty.Worker.

@@ -15,6 +15,9 @@ const (
 	markSaveDelay = 30 * time.Second
 	// maxUnarchivedBytes bounds what snapshots leave in the log of one document while the archive is down.
 	maxUnarchivedBytes = 512 << 20
+	// minDiscardingOutage is how long uploads must have failed before a low disk costs history. A shorter failure is
+	// usually the owner's own partition, which ends with a failover.
+	minDiscardingOutage = 5 * time.Minute
 )
 
 type phase uint8
@@ -223,6 +226,17 @@ func (d *ownedDocument) KeepsUnarchived() bool {
 	if !s.isEnabled(wire.Duty_DUTY_ARCHIVE) {
 		return false
 	}
-	isDiskNeeded := s.isDiskLow() && s.workers[wire.Duty_DUTY_ARCHIVE].GetPolicy().IsBlocked
-	return !isDiskNeeded && d.split.CountBytesAfter(d.duties[wire.Duty_DUTY_ARCHIVE].mark) < maxUnarchivedBytes
+	policy, state := s.workers[wire.Duty_DUTY_ARCHIVE].GetPolicy(), &d.duties[wire.Duty_DUTY_ARCHIVE]
+	isDiskNeeded := s.isDiskLow() && policy.IsBlocked && s.env.Clock.Now()-policy.BlockedSince >= minDiscardingOutage
+	if !isDiskNeeded && d.split.CountBytesAfter(state.mark) < maxUnarchivedBytes {
+		return true
+	}
+	if state.mark.HistoryId == 0 {
+		// Without a mark of this history, the first upload would take the snapshot for one that precedes the archive, and report no gap.
+		state.mark = state.mark.CloneVT()
+		state.mark.HistoryId, _ = d.replica.History()
+		state.mark.Archive = &wire.ArchiveProgress{}
+		d.split.AddMark(state.mark)
+	}
+	return false
 }

@@ -32,6 +32,8 @@ type Policy struct {
 	MaxBytes uint64
 	// IsBlocked says that tasks would fail. None starts, and documents close with the duty pending.
 	IsBlocked bool
+	// BlockedSince is the time at which IsBlocked was last set.
+	BlockedSince time.Duration
 }
 
 // Task is one run of a duty. The replica owns its document at the start, and is not being restored.

@@ -234,19 +234,51 @@ func TestReplacedEditsStayOnTheReplicasDuringAnOutageOfTheArchive(t *testing.T) 
 	require.Equal(t, []string{"replaced"}, c.readAtSeq(1))
 }
 
+const longOutage = archiveInterval + 6*time.Minute
+
+func (c *cluster) writeSnapshotOnLowDisk(seq uint64, data string) {
+	owner := c.findLastOwner()
+	owner.Do(func() { getFabric(owner).SetDiskLow(true) })
+	c.writeSnapshot(seq, data)
+	owner.Do(func() { getFabric(owner).SetDiskLow(false) })
+}
+
+func TestLowDiskDuringAShortOutageLosesNoHistory(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	c.Objects.Faults.Lost = 1
+	c.appendEdits(0, 1, "a")
+	c.RunFor(archiveInterval + time.Second)
+	c.appendEdits(0, 2, "b")
+	c.writeSnapshotOnLowDisk(2, "AB")
+	c.Objects.Faults.Lost = 0
+	c.RunFor(time.Minute)
+	require.Equal(t, []string{"a"}, c.readAtSeq(1))
+}
+
+func TestGapBeforeTheFirstUploadIsReportedByTheNextOwner(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	c.Objects.Faults.Lost = 1
+	c.appendEdits(0, 1, "a")
+	c.RunFor(longOutage)
+	c.appendEdits(0, 2, "b")
+	c.writeSnapshotOnLowDisk(2, "AB")
+	c.findLastOwner().Crash()
+	c.Objects.Faults.Lost = 0
+	c.RunFor(2 * time.Minute)
+	require.Equal(t, 1, c.sumArchiveStatistics(func(s archive.Statistics) int { return int(s.GapCount) }))
+	c.requireRestored(history.Latest, "AB")
+}
+
 func TestLowDiskDuringAnOutageLeavesAReportedGap(t *testing.T) {
 	c := newArchivingCluster(t, longRetention)
 	c.appendEdits(0, 1, "a")
 	c.RunFor(time.Minute)
 	c.Objects.Faults.Lost = 1
 	c.appendEdits(0, 2, "b")
-	c.RunFor(archiveInterval + time.Second)
+	c.RunFor(longOutage)
 	gapMs := c.getWallTimeMs()
 	c.appendEdits(0, 3, "c")
-	owner := c.findLastOwner()
-	owner.Do(func() { getFabric(owner).SetDiskLow(true) })
-	c.writeSnapshot(3, "ABC")
-	owner.Do(func() { getFabric(owner).SetDiskLow(false) })
+	c.writeSnapshotOnLowDisk(3, "ABC")
 	c.appendEdits(0, 4, "d")
 	c.Objects.Faults.Lost = 0
 	c.RunFor(time.Minute)
