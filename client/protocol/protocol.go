@@ -75,6 +75,9 @@ const (
 	CodeOriginForbidden     = "origin_forbidden"
 	CodeUpgradePending      = "upgrade_pending"
 	CodeInvalidCursor       = "invalid_cursor"
+
+	CodeResidencyConflict      = "residency_conflict"
+	CodeResidencyUnsatisfiable = "residency_unsatisfiable"
 )
 
 // retryAfterMs holds the suggested delay of each retryable code. It is short where the node has already

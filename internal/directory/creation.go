@@ -24,22 +24,24 @@ const (
 func (d *Directory) CreateDocument(creation routing.Creation, done func(*wire.Record, *wire.Error)) {
 	fail := func(cause any) {
 		failure := wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document could not be created: %v", cause)
-		if err, isError := cause.(error); isError {
-			failure.IsDiskFull = errors.Is(err, host.ErrNoDiskSpace)
-		}
+		err, _ := cause.(error)
+		failure.IsDiskFull = errors.Is(err, host.ErrNoDiskSpace)
 		if creation.IsSpeculative {
 			done(nil, failure)
 			return
 		}
 		// The document may exist: a lookup is only a hint, and its replicas refuse a second group.
-		d.ReadHomeShard(creation.Key, func(registered *wire.Record, _ *wire.Error) {
+		d.ReadHomeShard(creation.Key, func(registered *wire.Record, readFailure *wire.Error) {
 			if registered != nil {
 				failure = nil
+			} else if readFailure == nil && errors.Is(err, location.ErrUnsatisfiable) {
+				failure = wire.NewError(wire.ErrorCode_ERROR_CODE_RESIDENCY_UNSATISFIABLE, "%v", err)
 			}
 			done(registered, failure)
 		})
 	}
-	d.chooseMembers(creation.Key, func(members []*wire.Member, err error) {
+	residency := creation.Creator.GetResidency().GetLabel()
+	d.chooseMembers(location.Group{Key: creation.Key, Residency: residency}, func(members []*wire.Member, err error) {
 		if err != nil {
 			fail(err)
 			return
@@ -47,6 +49,7 @@ func (d *Directory) CreateDocument(creation routing.Creation, done func(*wire.Re
 		group := &wire.KeyedRecord{Key: creation.Key, Record: d.newFirstRecord(creation.Key, members)}
 		group.Record.Configuration.CreatedByRestore = creation.Creator.GetRestore() != nil
 		group.Record.Configuration.RequestId = creation.Creator.GetRequestId()
+		group.Record.Configuration.Residency = residency
 		// The next attempt chooses another node in place of one whose disk has stalled.
 		d.callMembers([]*wire.KeyedRecord{group}, (*link.Peer).CallDurable, newPrepare, func(err error) {
 			if err == nil && !creation.ShouldRegister(group.Record.Configuration.GroupId) {

@@ -10,7 +10,7 @@ import (
 )
 
 // MemberChooser picks the nodes of a new document, its owner first, and finds their boot IDs.
-type MemberChooser func(key string, done func([]*wire.Member, error))
+type MemberChooser func(group location.Group, done func([]*wire.Member, error))
 
 // Directory is a node's client of the home shards.
 type Directory struct {

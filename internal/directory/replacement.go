@@ -22,7 +22,7 @@ func (d *Directory) ReplaceLostDocument(loss Loss, done func(*wire.Record, *wire
 	fail := func(err error) {
 		done(nil, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the lost document could not be replaced: %v", err))
 	}
-	d.chooseMembers(loss.Key, func(members []*wire.Member, err error) {
+	d.chooseMembers(location.Group{Key: loss.Key, Residency: loss.Newest.Configuration.Residency}, func(members []*wire.Member, err error) {
 		if err != nil {
 			fail(err)
 			return

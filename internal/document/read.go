@@ -18,7 +18,7 @@ func (s *Split) Confirm(request *wire.Read, reply func(*wire.Response)) {
 			return &wire.Response{Error: failure}
 		}
 		page := s.newPage(s.log.Term(), nil)
-		page.Flags, page.SnapshotIndex = s.state.Flags, s.state.SnapshotIndex
+		page.Flags, page.SnapshotIndex, page.Residency = s.state.Flags, s.state.SnapshotIndex, s.log.Configuration().GetResidency()
 		response := &wire.Response{
 			Page: page, SnapshotSeq: s.state.SnapshotSeq, IsSnapshotOpaque: s.state.IsSnapshotOpaque, FenceCount: getAppendCount(s.state.FenceCounts),
 		}

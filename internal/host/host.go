@@ -5,8 +5,10 @@ package host
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/version"
@@ -17,6 +19,8 @@ import (
 // Environment is the injected world of one boot of one node.
 type Environment struct {
 	Self *wire.Node
+	// Labels is sorted, and constant during a boot. The node may store the documents whose residency is one of them.
+	Labels []string
 	// BootID is random, not 0, and different on each start.
 	BootID uint64
 	Clock  *Clock
@@ -46,6 +50,19 @@ type Environment struct {
 // GetMaxClusterVersion returns the newest cluster version that the node supports.
 func (e *Environment) GetMaxClusterVersion() version.Cluster {
 	return cmp.Or(e.MaxClusterVersion, version.MaxCluster)
+}
+
+// SatisfiesResidency reports whether the node may store a document with the label residency, which may be empty.
+func (e *Environment) SatisfiesResidency(residency string) bool {
+	return residency == "" || slices.Contains(e.Labels, residency)
+}
+
+// CheckResidency is SatisfiesResidency with an error.
+func (e *Environment) CheckResidency(residency string) error {
+	if e.SatisfiesResidency(residency) {
+		return nil
+	}
+	return fmt.Errorf("node %q lacks the label %q, which is the document's residency", e.Self.Name, residency)
 }
 
 // NewID returns a random ID that is not 0.

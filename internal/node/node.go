@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -187,7 +188,8 @@ func (n *node) startFabric(context.Context) (err error) {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	n.env = &host.Environment{
-		Self: n.self, Clock: n.loop.Clock(), Admission: n.loop.Admission(), Random: rand.New(rand.NewChaCha8(seed)),
+		Labels: slices.Compact(slices.Sorted(slices.Values(n.config.Labels))),
+		Self:   n.self, Clock: n.loop.Clock(), Admission: n.loop.Admission(), Random: rand.New(rand.NewChaCha8(seed)),
 		Network: n.transport, Disk: host.NewDisk(n.store, n.loop.Clock()), Logger: n.logger,
 		Restart: func() { n.reportFailure(errSuperseded) }, RaiseDiskFormat: n.raiseDiskFormat,
 		RunBlocking: func(work, done func()) {

@@ -20,33 +20,32 @@ const spareVoterShare = 0.2
 
 // ChooseFollowers implements part of migration.Handler: the nearest nodes in other failure domains.
 // Among sites that are about equally near, one of holders wins, because it needs no transfer.
-func (p *Placer) ChooseFollowers(key string, count int, holders []*wire.Node) []*wire.Node {
+func (p *Placer) ChooseFollowers(group location.Group, count int, holders []*wire.Node) []*wire.Node {
 	findHolder := func(site string) int {
 		return slices.IndexFunc(holders, func(node *wire.Node) bool {
 			return node.Site == site && p.links.GetPeer(node).IsAvailable() && p.getImpairment(node).SyncDelay == 0
 		})
 	}
-	position := location.Position(key)
 	getDistance := func(site *overlay.Site) time.Duration {
 		rtt := p.overlay.EstimateRTT(p.overlay.LocalSite(), site) + site.GetImpairment().GetFollowerDelay()
 		switch {
 		case findHolder(site.Name()) >= 0:
 			rtt -= minGain / 2
-		case !acceptsReplica(site, position):
+		case !acceptsReplica(site, group):
 			rtt += avoidanceDistance
 		}
 		return rtt
 	}
 	// Beyond these, the order of NearestSites is better than that of coordinates.
-	sites := slices.Clone(p.overlay.NearestSites())
+	sites := p.listOtherSites(group)
 	if len(holders) == 0 {
 		// A move can wait until a node has restarted, but a creation cannot.
-		sites = p.removeStoppingSites(key, sites)
+		sites = p.removeStoppingSites(group.Key, sites)
 	}
 	slices.SortStableFunc(sites[:min(len(sites), localCandidateCount)], func(a, b *overlay.Site) int {
 		return cmp.Compare(getDistance(a), getDistance(b))
 	})
-	chosen := p.ChooseNodes(key, sites, []*wire.Node{p.env.Self}, count+1)[1:]
+	chosen := p.ChooseNodes(group, sites, []*wire.Node{p.env.Self}, count+1)[1:]
 	for index, node := range chosen {
 		if holder := findHolder(node.Site); holder >= 0 && holders[holder].FailureDomain == node.FailureDomain {
 			chosen[index] = holders[holder]
@@ -73,7 +72,7 @@ func (t *tracker) reviewFollowers() {
 	if editCount == 0 || slices.ContainsFunc(current, p.isDown) {
 		return
 	}
-	best := p.ChooseFollowers(t.replica.Key(), len(current), current)
+	best := p.ChooseFollowers(t.replica.Group(), len(current), current)
 	if len(best) < len(current) || slices.ContainsFunc(best, p.isDown) {
 		best = current
 	}

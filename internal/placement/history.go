@@ -8,7 +8,6 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
-	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
@@ -96,10 +95,9 @@ func (t *tracker) encodeHistory(target *overlay.Site, reason wire.MoveReason) []
 // computeEntryDigest hashes the entry sites and whether each can host, so that the recovery of a site
 // from which a document has spilled counts as a change of its editors.
 func (t *tracker) computeEntryDigest(entries []weightedSite) (digest uint32) {
-	position := location.Position(t.replica.Key())
 	for _, entry := range entries {
 		digest += uint32(entry.RingID())
-		if !acceptsReplica(entry.Site, position) || entry.isUnfit() {
+		if !acceptsReplica(entry.Site, t.replica.Group()) || entry.isUnfit() {
 			digest += uint32(entry.RingID() >> 32)
 		}
 	}
@@ -109,7 +107,7 @@ func (t *tracker) computeEntryDigest(entries []weightedSite) (digest uint32) {
 // DescribeReason says why an owned document is at this site.
 func (p *Placer) DescribeReason(replica *replication.Replica) string {
 	history := readHistory(replica)
-	requiredSite, policyReason := p.findRequiredSite(replica.Key())
+	requiredSite, policyReason := p.findRequiredSite(replica.Group())
 	switch site := p.env.Self.Site; {
 	case site == requiredSite:
 		return policyReason

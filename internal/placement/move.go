@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/migration"
@@ -43,7 +44,7 @@ func (p *Placer) CancelOtherMove(replica *replication.Replica, siteName string, 
 		return
 	}
 	p.overlay.ResolveSite(siteName, func(site *overlay.Site, err error) {
-		if err != nil || !site.CanHost(overlay.Constraints{}) || !canCancel() {
+		if err != nil || !canHost(site, replica.Group()) || !canCancel() {
 			done(false)
 			return
 		}
@@ -63,13 +64,15 @@ func (p *Placer) MoveToSite(replica *replication.Replica, siteName string, isFen
 			done(migration.ErrBusy)
 		case err != nil:
 			done(err)
-		case !site.CanHost(overlay.Constraints{}):
+		case !slices.ContainsFunc(site.Nodes(), p.GetConstraints(replica.Group()).HasLabel):
+			done(fmt.Errorf("no node of site %q has the label %q, which is the document's residency", siteName, replica.Group().Residency))
+		case !canHost(site, replica.Group()):
 			done(fmt.Errorf("every node of site %q is down, draining or full", siteName))
 		default:
 			plan := p.buildOperatorPlan(replica, site)
 			owner := plan.Voters[0]
 			p.migrator.Move(replica, plan, func(err error) {
-				if err != nil && p.migrator.HasRefusedSize(replica.Key(), owner) && p.FindHost(replica.Key(), site) != nil {
+				if err != nil && p.migrator.HasRefusedSize(replica.Key(), owner) && p.FindHost(replica.Group(), site) != nil {
 					p.MoveToSite(replica, siteName, isFenced, done)
 				} else {
 					done(err)
@@ -88,8 +91,8 @@ func (p *Placer) buildOperatorPlan(replica *replication.Replica, target *overlay
 }
 
 func (t *tracker) buildPlan(target *overlay.Site, reason wire.MoveReason) migration.Plan {
-	key := t.replica.Key()
-	owner := cmp.Or(t.placer.FindHost(key, target), t.placer.overlay.HostPeer(target, location.Position(key), overlay.Constraints{})).Node()
+	group := t.replica.Group()
+	owner := cmp.Or(t.placer.FindHost(group, target), t.placer.findUsualHost(group, target)).Node()
 	// Only repair changes the number of voters, because the nodes' own settings may differ.
 	voterCount := max(location.MinVoterCount, location.CountVoters(t.replica.Configuration()))
 	return migration.Plan{Voters: []*wire.Node{owner}, FollowerCount: voterCount - 1, History: t.encodeHistory(target, reason)}

@@ -15,8 +15,11 @@ import (
 // shardOwnerTolerance spreads the ownership of home shards over all sites that are about equally central.
 const shardOwnerTolerance = 8 * time.Millisecond
 
-// ListNearbySites returns the local site and then the nearest ones.
-func (p *Placer) ListNearbySites() []*overlay.Site {
+// ListNearbySites returns the local site and then the nearest ones. For a group with a residency, it returns all that have its label.
+func (p *Placer) ListNearbySites(group location.Group) []*overlay.Site {
+	if group.Residency != "" {
+		return p.listLabelledSites(group.Residency)
+	}
 	return append([]*overlay.Site{p.overlay.LocalSite()}, p.overlay.NearestSites()...)
 }
 
@@ -26,20 +29,31 @@ func (p *Placer) removeStoppingSites(key string, sites []*overlay.Site) []*overl
 	return slices.DeleteFunc(sites, func(site *overlay.Site) bool { return site.IsHostStopping(position) })
 }
 
-// GetConstraints returns what the group of key requires of a node. The nodes of holders may be full.
-func (p *Placer) GetConstraints(key string, holders ...*wire.Member) overlay.Constraints {
-	return overlay.Constraints{Holders: holders, HasRefusedSize: func(node *wire.Node) bool { return p.migrator.HasRefusedSize(key, node) }}
+// GetConstraints returns what group requires of a node. The nodes of holders may be full.
+func (p *Placer) GetConstraints(group location.Group, holders ...*wire.Member) overlay.Constraints {
+	hasRefusedSize := func(node *wire.Node) bool { return p.migrator.HasRefusedSize(group.Key, node) }
+	return overlay.Constraints{Residency: group.Residency, Holders: holders, HasRefusedSize: hasRefusedSize}
 }
 
-// FindHost returns the node of site that takes a replica of key, or nil. The nodes of holders may be full.
-func (p *Placer) FindHost(key string, site *overlay.Site, holders ...*wire.Member) *link.Peer {
-	return p.overlay.HostPeer(site, location.Position(key), p.GetConstraints(key, holders...))
+// FindHost returns the node of site that takes a replica of group, or nil. The nodes of holders may be full.
+func (p *Placer) FindHost(group location.Group, site *overlay.Site, holders ...*wire.Member) *link.Peer {
+	return p.overlay.HostPeer(site, location.Position(group.Key), p.GetConstraints(group, holders...))
+}
+
+// canHost is FindHost without regard to the group's size.
+func canHost(site *overlay.Site, group location.Group) bool {
+	return site.CanHost(overlay.Constraints{Residency: group.Residency})
+}
+
+// findUsualHost returns the node of site for which canHost is true, or nil.
+func (p *Placer) findUsualHost(group location.Group, site *overlay.Site) *link.Peer {
+	return p.overlay.HostPeer(site, location.Position(group.Key), overlay.Constraints{Residency: group.Residency})
 }
 
 // ChooseNodes extends chosen to count nodes in different failure domains, from the first of sites
-// that can host key. It returns fewer if too few can. The nodes of holders may be full.
+// that can host group. It returns fewer if too few can. The nodes of holders may be full.
 // It chooses a second node that a revival has found emptied only if no other is left.
-func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.Node, count int, holders ...*wire.Member) []*wire.Node {
+func (p *Placer) ChooseNodes(group location.Group, sites []*overlay.Site, chosen []*wire.Node, count int, holders ...*wire.Member) []*wire.Node {
 	for _, avoidsEmptied := range []bool{true, false} {
 		for _, site := range sites {
 			if len(chosen) >= count {
@@ -48,7 +62,7 @@ func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.N
 			if slices.ContainsFunc(chosen, func(node *wire.Node) bool { return node.FailureDomain == site.FailureDomain() }) {
 				continue
 			}
-			if peer := p.FindHost(key, site, holders...); peer != nil && peer.Node().FailureDomain == site.FailureDomain() &&
+			if peer := p.FindHost(group, site, holders...); peer != nil && peer.Node().FailureDomain == site.FailureDomain() &&
 				(!avoidsEmptied || !p.isEmptied(peer.Node()) || !slices.ContainsFunc(chosen, p.isEmptied)) {
 				chosen = append(chosen, peer.Node())
 			}
@@ -57,23 +71,31 @@ func (p *Placer) ChooseNodes(key string, sites []*overlay.Site, chosen []*wire.N
 	return chosen
 }
 
-// CheckDomainCount returns an error if fewer than voterCount of the known failure domains take replicas.
-func (p *Placer) CheckDomainCount(voterCount int) error {
+// CheckDomainCount returns an error if fewer than voterCount of the known failure domains take replicas with residency, which may be empty.
+func (p *Placer) CheckDomainCount(voterCount int, residency string) error {
 	domains, hasLowDisk := map[string]bool{}, false
+	constraints := overlay.Constraints{Residency: residency}
+	isLowOnDisk := func(node *overlay.Node) bool {
+		return node.DiskSpace != overlay.SpaceAmple && constraints.HasLabel(node)
+	}
 	for _, site := range p.overlay.KnownSites() {
-		if site.CanHost(overlay.Constraints{}) {
+		if site.CanHost(constraints) {
 			domains[site.FailureDomain()] = true
-		} else if slices.ContainsFunc(site.Nodes(), func(node *overlay.Node) bool { return node.DiskSpace != overlay.SpaceAmple }) {
+		} else if slices.ContainsFunc(site.Nodes(), isLowOnDisk) {
 			hasLowDisk = true
 		}
 		if len(domains) >= voterCount {
 			return nil
 		}
 	}
-	if hasLowDisk {
-		return fmt.Errorf("%w: %w", host.ErrNoDiskSpace, NewDomainShortage(len(domains), voterCount))
+	shortage := NewDomainShortage(len(domains), voterCount)
+	if residency != "" {
+		shortage = fmt.Errorf("with the label %q, %w", residency, shortage)
 	}
-	return NewDomainShortage(len(domains), voterCount)
+	if hasLowDisk {
+		return fmt.Errorf("%w: %w", host.ErrNoDiskSpace, shortage)
+	}
+	return shortage
 }
 
 // NewDomainShortage returns the error of a cluster in which only domainCount failure domains take replicas.
@@ -87,7 +109,7 @@ func NewDomainShortage(domainCount, voterCount int) error {
 // that is nearest to a quorum, or the one named ownerName unless that is clearly farther. A full node among holders keeps
 // its replica, because it would otherwise have room again, and get the shard back.
 func (p *Placer) ChooseShardNodes(shardKey string, successors []*overlay.Site, ownerName string, holders ...*wire.Member) []*wire.Node {
-	nodes := p.ChooseNodes(shardKey, successors, nil, location.ShardVoterCount, holders...)
+	nodes := p.ChooseNodes(location.Group{Key: shardKey}, successors, nil, location.ShardVoterCount, holders...)
 	if index := slices.IndexFunc(nodes, p.isEmptied); index >= 0 && slices.ContainsFunc(nodes[index+1:], p.isEmptied) {
 		// The successors have too few other nodes. The shard's present sites come next, so that it stays where it is.
 		others := p.overlay.KnownSites()
@@ -95,7 +117,7 @@ func (p *Placer) ChooseShardNodes(shardKey string, successors []*overlay.Site, o
 			return !slices.ContainsFunc(holders, func(holder *wire.Member) bool { return holder.Node.Site == site.Name() })
 		})
 		successors = slices.Concat(successors, present, others)
-		nodes = p.ChooseNodes(shardKey, successors, nil, location.ShardVoterCount, holders...)
+		nodes = p.ChooseNodes(location.Group{Key: shardKey}, successors, nil, location.ShardVoterCount, holders...)
 	}
 	if len(nodes) < location.MinShardVoterCount {
 		return nil

@@ -13,11 +13,13 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/placement/impairment"
+	"github.com/bivane/fabric/internal/placement/residency"
 )
 
 // Config selects the placement.
@@ -35,6 +37,7 @@ type EditorSource interface {
 type Placer struct {
 	// Impairments needs the events of the node's links.
 	Impairments *impairment.Monitor
+	Labels      *residency.Registry
 
 	env          *host.Environment
 	links        *link.Manager
@@ -57,10 +60,10 @@ type Placer struct {
 // New returns a placer for documents of replicaCount voters.
 func New(
 	env *host.Environment, links *link.Manager, ring *overlay.Overlay, migrator *migration.Migrator,
-	editors EditorSource, config Config, replicaCount int,
+	labels *residency.Registry, editors EditorSource, config Config, replicaCount int,
 ) *Placer {
 	p := &Placer{env: env, links: links, overlay: ring, migrator: migrator, editors: editors, config: config, replicaCount: replicaCount}
-	p.Impairments = impairment.NewMonitor(env, links, ring)
+	p.Impairments, p.Labels = impairment.NewMonitor(env, links, ring), labels
 	p.trackers, p.pingedSites = map[*replication.Replica]*tracker{}, map[string]bool{}
 	p.surveys = map[sitePair]*pendingSurvey{}
 	// NewLRU fails only for a size below 1.
@@ -71,12 +74,12 @@ func New(
 
 // findConnectedMembers returns the members of a new document if owner is this node and its links already know
 // the followers' boots, which saves the round trip of a reservation. Otherwise it returns nil.
-func (p *Placer) findConnectedMembers(key string, owner *wire.Node) []*wire.Member {
+func (p *Placer) findConnectedMembers(group location.Group, owner *wire.Node) []*wire.Member {
 	if owner.Name != p.env.Self.Name {
 		return nil
 	}
 	members := []*wire.Member{{Node: p.env.Self, BootId: p.env.BootID}}
-	for _, node := range p.ChooseFollowers(key, p.replicaCount-1, nil) {
+	for _, node := range p.ChooseFollowers(group, p.replicaCount-1, nil) {
 		if peer := p.links.GetPeer(node); peer.IsConnected() && peer.BootID() != 0 {
 			members = append(members, &wire.Member{Node: peer.Node(), BootId: peer.BootID()})
 		}
@@ -88,7 +91,11 @@ func (p *Placer) findConnectedMembers(key string, owner *wire.Node) []*wire.Memb
 }
 
 // ChooseInitialMembers picks and reserves the nodes of a new document, its owner first.
-func (p *Placer) ChooseInitialMembers(key string, onChosen func([]*wire.Member, error)) {
+func (p *Placer) ChooseInitialMembers(group location.Group, onChosen func([]*wire.Member, error)) {
+	if err := p.admitResidency(group.Residency); err != nil {
+		onChosen(nil, err)
+		return
+	}
 	done := func(members []*wire.Member, err error) {
 		for _, member := range members {
 			member.AllocationUnixMs = p.env.Clock.WallTime().UnixMilli()
@@ -96,25 +103,26 @@ func (p *Placer) ChooseInitialMembers(key string, onChosen func([]*wire.Member, 
 		onChosen(members, err)
 	}
 	reserve := func(sites ...*overlay.Site) {
-		owners := p.ChooseNodes(key, sites, nil, 1)
+		owners := p.ChooseNodes(group, sites, nil, 1)
 		if len(owners) == 0 {
-			done(nil, cmp.Or(p.CheckDomainCount(p.replicaCount), errors.New("no site can host it")))
+			done(nil, cmp.Or(p.CheckDomainCount(p.replicaCount, group.Residency), errors.New("no site can host it")))
 			return
 		}
-		if members := p.findConnectedMembers(key, owners[0]); members != nil {
+		if members := p.findConnectedMembers(group, owners[0]); members != nil {
 			done(members, nil)
 			return
 		}
-		p.migrator.Reserve(key, owners, &wire.Reserve{FollowerCount: uint32(p.replicaCount - 1)}, func(members []*wire.Member, err error) {
+		request := &wire.Reserve{FollowerCount: uint32(p.replicaCount - 1), Residency: group.Residency}
+		p.migrator.Reserve(group.Key, owners, request, func(members []*wire.Member, err error) {
 			if err != nil {
-				err = cmp.Or(p.CheckDomainCount(p.replicaCount), err)
+				err = cmp.Or(p.CheckDomainCount(p.replicaCount, group.Residency), err)
 			}
 			done(members, err)
 		})
 	}
-	requiredSite, _ := p.findRequiredSite(key)
+	requiredSite, _ := p.findRequiredSite(group)
 	if requiredSite == "" {
-		reserve(p.removeStoppingSites(key, p.ListNearbySites())...)
+		reserve(p.removeStoppingSites(group.Key, p.ListNearbySites(group))...)
 		return
 	}
 	p.overlay.PeekOrResolveSite(requiredSite, func(site *overlay.Site, err error) {

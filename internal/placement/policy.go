@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
@@ -14,17 +15,17 @@ type Policy interface {
 
 func (p *Placer) followsEditors() bool { return p.config.Policy == nil }
 
-// findRequiredSite returns the policy's choice for key, which is empty without a policy.
-func (p *Placer) findRequiredSite(key string) (site, reason string) {
-	if p.followsEditors() {
+// findRequiredSite returns the policy's choice for group, which is empty without a policy. A policy knows no labels.
+func (p *Placer) findRequiredSite(group location.Group) (site, reason string) {
+	if p.followsEditors() || group.Residency != "" {
 		return "", ""
 	}
-	return p.config.Policy.ChooseSite(key)
+	return p.config.Policy.ChooseSite(group.Key)
 }
 
 // returnToRequiredSite undoes a failover.
 func (t *tracker) returnToRequiredSite() {
-	name, _ := t.placer.findRequiredSite(t.replica.Key())
+	name, _ := t.placer.findRequiredSite(t.replica.Group())
 	ring := t.placer.overlay
 	if site := ring.FindSite(name); site != nil && site != ring.LocalSite() && site.CanHost(overlay.Constraints{}) {
 		t.runPlan(t.buildPlan(site, wire.MoveReason_MOVE_REASON_UNSPECIFIED), 0)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -232,7 +231,7 @@ func (t *tracker) canReturnTo(site *overlay.Site) bool {
 	if site.Name() != t.previousSite {
 		return false
 	}
-	isRecovering := t.placer.overlay.HostPeer(site, location.Position(t.replica.Key()), overlay.Constraints{}).IsRecovering()
+	isRecovering := t.placer.findUsualHost(t.replica.Group(), site).IsRecovering()
 	if isRecovering {
 		t.scheduleReview(reviewInterval)
 	}

@@ -121,9 +121,9 @@ func (p *Placer) estimateLatency(entry, owner *overlay.Site) time.Duration {
 	return rtt + impairment.UplinkDelay + commitDuration
 }
 
-// acceptsReplica reports whether a replica of position may move to site of its own accord.
-func acceptsReplica(site *overlay.Site, position uint64) bool {
-	return site.CanHost(overlay.Constraints{}) && !site.GetImpairment().IsUnstable && !site.IsSpilling(position)
+// acceptsReplica reports whether a replica of group may move to site of its own accord.
+func acceptsReplica(site *overlay.Site, group location.Group) bool {
+	return canHost(site, group) && !site.GetImpairment().IsUnstable && !site.IsSpilling(location.Position(group.Key))
 }
 
 // estimateGain returns how much sooner the edits of entry are acknowledged by target than by this site.
@@ -133,14 +133,16 @@ func (p *Placer) estimateGain(entry, target *overlay.Site) time.Duration {
 
 // rankCandidates returns the other sites that can own the document, the best first.
 func (t *tracker) rankCandidates(entries []weightedSite) []candidate {
-	p, excludedSite, position := t.placer, t.takeExcludedSite(), location.Position(t.replica.Key())
-	isEligible := func(site *overlay.Site) bool { return site.Name() != excludedSite && acceptsReplica(site, position) }
+	p, excludedSite, group := t.placer, t.takeExcludedSite(), t.replica.Group()
+	isEligible := func(site *overlay.Site) bool { return site.Name() != excludedSite && acceptsReplica(site, group) }
 	sites := p.overlay.NearestSites()
 	sites = slices.Clone(sites[:min(len(sites), localCandidateCount)])
 	local := p.overlay.LocalSite()
 	switch {
 	case len(entries) == 1 && isEligible(entries[0].Site) && !entries[0].HasImpairedNode():
 		sites = nil
+	case group.Residency != "":
+		sites = p.listLabelledSites(group.Residency)
 	case slices.ContainsFunc(entries, p.isDistant):
 		sites = p.overlay.KnownSites()
 	}

@@ -55,7 +55,7 @@ type tracker struct {
 // HandleOwnershipStart notes that this node has become the owner of a document. After a move
 // or a failover, the subscribers have yet to find it.
 func (p *Placer) HandleOwnershipStart(replica *replication.Replica, previousSite string, isMove, isFailover bool) {
-	if site, _ := p.findRequiredSite(replica.Key()); site == "" && !p.followsEditors() {
+	if site, _ := p.findRequiredSite(replica.Group()); site == "" && !p.followsEditors() {
 		return
 	}
 	t := &tracker{placer: p, replica: replica, previousSite: previousSite, isFailover: isFailover}

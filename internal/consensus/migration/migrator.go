@@ -61,7 +61,7 @@ type Handler interface {
 	IsSpilling(key string) bool
 	// ChooseFollowers returns count nodes to hold the other voters of a group that this node will
 	// own, or fewer if it knows too few.
-	ChooseFollowers(key string, count int, holders []*wire.Node) []*wire.Node
+	ChooseFollowers(group location.Group, count int, holders []*wire.Node) []*wire.Node
 	// NewContentOmitter returns the replication.Export.OmitContent for a transfer to peer, which may be nil.
 	NewContentOmitter(replica *replication.Replica, peer *link.Peer) (omit func(*wire.KeyValue), lastOmittedSeq uint64)
 	// NewContentRestorer returns the function that undoes that for each chunk of a transfer of key.

@@ -36,7 +36,7 @@ func (m *Migrator) SendOffer(key string, owner *link.Peer, followerCount int) {
 	}
 	m.ingress.enqueueRequest(&throttleRequest{sizeBytes: chunkBytes, cost: ownerCost, done: func(error) {}})
 	members := []*wire.Member{{Node: m.env.Self, BootId: m.env.BootID}}
-	for _, node := range m.handler.ChooseFollowers(key, followerCount, nil) {
+	for _, node := range m.handler.ChooseFollowers(location.Group{Key: key}, followerCount, nil) {
 		follower := m.links.GetPeer(node)
 		follower.Send(&wire.Message{Key: key, Body: &wire.Message_Reserve{Reserve: &wire.Reserve{Source: owner.Node()}}})
 		if follower.IsConnected() {
@@ -59,7 +59,8 @@ func (m *Migrator) HandleOffer(from *link.Peer, message *wire.Message) {
 
 // takeOffer returns the members that make request to nodes unnecessary, or nil.
 func (m *Migrator) takeOffer(key string, nodes []*wire.Node, request *wire.Reserve) []*wire.Member {
-	if len(nodes) != 1 {
+	// The sender of an offer does not know the document's residency.
+	if len(nodes) != 1 || request.Residency != "" {
 		return nil
 	}
 	id := reservationID{key, nodes[0].Name}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -80,7 +81,7 @@ func (m *Migrator) reserveWithin(maxDelay time.Duration, key string, nodes []*wi
 func (m *Migrator) newReserveRequest(replica *replication.Replica, plan Plan) *wire.Reserve {
 	request := &wire.Reserve{
 		SizeBytes: replica.StateMachine().SizeBytes(), Priority: plan.Priority, Source: m.env.Self,
-		FollowerCount: uint32(plan.FollowerCount),
+		FollowerCount: uint32(plan.FollowerCount), Residency: replica.Configuration().Residency,
 	}
 	for _, member := range replica.Configuration().Members {
 		if status := replica.MemberStatus(member.ReplicaId); !status.IsLost && !status.IsDraining {
@@ -94,7 +95,9 @@ func (m *Migrator) newReserveRequest(replica *replication.Replica, plan Plan) *w
 func isOptional(priority *wire.Priority) bool { return priority.GetSavingPerByte() > 0 }
 
 func withoutFollowers(request *wire.Reserve) *wire.Reserve {
-	return &wire.Reserve{SizeBytes: request.SizeBytes, Priority: request.Priority, Source: request.Source, Holders: request.Holders}
+	return &wire.Reserve{
+		SizeBytes: request.SizeBytes, Priority: request.Priority, Source: request.Source, Holders: request.Holders, Residency: request.Residency,
+	}
 }
 
 func isHolder(request *wire.Reserve, node *wire.Node) bool {
@@ -130,7 +133,7 @@ func (m *Migrator) reserveFollowers(key string, request *wire.Reserve, done func
 	hasRefusedSize := func(node *wire.Node) bool { return m.HasRefusedSize(key, node) }
 	var startAttempt func(lastError error)
 	startAttempt = func(lastError error) {
-		followers := m.handler.ChooseFollowers(key, int(request.FollowerCount), request.Holders)
+		followers := m.handler.ChooseFollowers(location.Group{Key: key, Residency: request.Residency}, int(request.FollowerCount), request.Holders)
 		if len(followers) < int(request.FollowerCount) {
 			done(nil, cmp.Or(lastError, fmt.Errorf("%d other failure domains are reachable, and %d are needed", len(followers), request.FollowerCount)))
 			return
@@ -148,6 +151,11 @@ func (m *Migrator) reserveFollowers(key string, request *wire.Reserve, done func
 }
 
 func (m *Migrator) admitReplica(key string, request *wire.Reserve, done func(error)) {
+	// The sender's descriptor of this node may be stale. Only the boot that passes this check can create the replica (I7, I12).
+	if err := m.env.CheckResidency(request.Residency); err != nil {
+		done(err)
+		return
+	}
 	// The next owner has the most work, and its pace also limits that of its followers.
 	isOwner := request.FollowerCount > 0
 	deadline := m.env.Clock.Now() + maxReserveWait

@@ -39,9 +39,10 @@ type reservationBatch struct {
 
 // destination is what the reservations of a batch have in common.
 type destination struct {
-	peer     *link.Peer
-	class    admission.Class
-	isHolder bool
+	peer      *link.Peer
+	class     admission.Class
+	isHolder  bool
+	residency string
 }
 
 type reservationItem struct {
@@ -64,7 +65,7 @@ func (b *reservationBatcher) sendRequest(peer *link.Peer, item reservationItem, 
 		item.callPeer(peer)
 		return
 	}
-	target := destination{peer, getClass(request.Priority), isHolder(request, peer.Node())}
+	target := destination{peer, getClass(request.Priority), isHolder(request, peer.Node()), request.Residency}
 	index := slices.IndexFunc(b.batches, func(batch *reservationBatch) bool {
 		return batch.destination == target && !batch.isFull()
 	})

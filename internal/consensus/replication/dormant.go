@@ -12,6 +12,9 @@ func (e *Engine) Prepare(group *wire.KeyedRecord) error {
 	if member := e.findOwnMember(group.Record); member.GetBootId() != e.env.BootID {
 		return fmt.Errorf("node %q has restarted since the replica was allocated", e.env.Self.Name)
 	}
+	if err := e.env.CheckResidency(group.Record.Configuration.Residency); err != nil {
+		return err
+	}
 	if e.isKeyOccupied(group.Key, group.Record) {
 		return fmt.Errorf("node %q knows a started group for the key", e.env.Self.Name)
 	}

@@ -105,7 +105,7 @@ func (i *Initializer) notifyWaiters(err error) {
 }
 
 func (i *Initializer) prepareShards(sites, unreachable []*overlay.Site) {
-	if found := i.Placer.ChooseNodes(location.ShardKey(0), sites, nil, i.ReplicaCount); len(found) < i.ReplicaCount {
+	if found := i.Placer.ChooseNodes(location.Group{Key: location.ShardKey(0)}, sites, nil, i.ReplicaCount); len(found) < i.ReplicaCount {
 		i.notifyWaiters(fmt.Errorf("too few failure domains: %d have a running node, and %d replicas need %d",
 			len(found), i.ReplicaCount, i.ReplicaCount))
 		return

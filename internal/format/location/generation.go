@@ -24,7 +24,7 @@ func GetFirstEpoch(configuration *wire.Configuration) uint64 {
 func NewReplacement(groupID uint64, members []*wire.Member, lost *wire.Record, generation uint64) *wire.Record {
 	record := NewRecord(groupID, members)
 	configuration, idOffset := record.Configuration, lost.GetConfiguration().GetNextReplicaId()+ReplicaIDGap
-	configuration.Generation = generation
+	configuration.Generation, configuration.Residency = generation, lost.GetConfiguration().GetResidency()
 	configuration.FormerOwners = lost.GetConfiguration().GetFormerOwners()
 	if lost != nil {
 		configuration.ReplacedGroupIds = append(slices.Clone(lost.Configuration.ReplacedGroupIds), lost.Configuration.GroupId)

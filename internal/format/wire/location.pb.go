@@ -277,8 +277,10 @@ type Configuration struct {
 	Lineage []uint64 `protobuf:"fixed64,18,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	// In a home shard with a lineage: the lowest generation that it gives to a new history.
 	MinDocumentGeneration uint64 `protobuf:"varint,19,opt,name=min_document_generation,json=minDocumentGeneration,proto3" json:"min_document_generation,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// If not empty, every member is on a node with this label. It never changes, and needs cluster version 5.
+	Residency     string `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -428,6 +430,13 @@ func (x *Configuration) GetMinDocumentGeneration() uint64 {
 		return x.MinDocumentGeneration
 	}
 	return 0
+}
+
+func (x *Configuration) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
 }
 
 // Record is a location record. It is immutable, and its version is
@@ -786,7 +795,7 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\x12,\n" +
-	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\x9d\x05\n" +
+	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\xbc\x05\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
@@ -809,7 +818,8 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"request_id\x18\x10 \x01(\x06R\trequestId\x12,\n" +
 	"\x12replaced_group_ids\x18\x11 \x03(\x06R\x10replacedGroupIds\x12\x18\n" +
 	"\alineage\x18\x12 \x03(\x06R\alineage\x126\n" +
-	"\x17min_document_generation\x18\x13 \x01(\x04R\x15minDocumentGeneration\"~\n" +
+	"\x17min_document_generation\x18\x13 \x01(\x04R\x15minDocumentGeneration\x12\x1d\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tR\tresidency\"~\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +

@@ -77,6 +77,7 @@ func (m *Configuration) CloneVT() *Configuration {
 	r.Generation = m.Generation
 	r.RequestId = m.RequestId
 	r.MinDocumentGeneration = m.MinDocumentGeneration
+	r.Residency = m.Residency
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -397,6 +398,15 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Residency) > 0 {
+		i -= len(m.Residency)
+		copy(dAtA[i:], m.Residency)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Residency)))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.MinDocumentGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinDocumentGeneration))
@@ -995,6 +1005,10 @@ func (m *Configuration) SizeVT() (n int) {
 	}
 	if m.MinDocumentGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinDocumentGeneration))
+	}
+	l = len(m.Residency)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1942,6 +1956,38 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Residency = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

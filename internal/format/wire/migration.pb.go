@@ -95,7 +95,9 @@ type Reserve struct {
 	// Nodes that already hold a replica and so need no transfer.
 	Holders []*Node `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
 	// If not 0, the message has no key, and is for this many replicas of at most one chunk each. size_bytes is their sum.
-	BatchSize     uint32 `protobuf:"varint,6,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"`
+	BatchSize uint32 `protobuf:"varint,6,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"`
+	// Configuration.residency. A receiver without that label refuses.
+	Residency     string `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *Reserve) GetBatchSize() uint32 {
 		return x.BatchSize
 	}
 	return 0
+}
+
+func (x *Reserve) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
 }
 
 // Reservation answers a Reserve.
@@ -887,7 +896,7 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\bPriority\x12\x16\n" +
 	"\x06repair\x18\x01 \x01(\bR\x06repair\x12&\n" +
 	"\x0fsaving_per_byte\x18\x02 \x01(\x01R\rsavingPerByte\x12'\n" +
-	"\x0frestores_quorum\x18\x03 \x01(\bR\x0erestoresQuorum\"\x82\x02\n" +
+	"\x0frestores_quorum\x18\x03 \x01(\bR\x0erestoresQuorum\"\xa1\x02\n" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x124\n" +
@@ -896,7 +905,8 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x0efollower_count\x18\x04 \x01(\rR\rfollowerCount\x12.\n" +
 	"\aholders\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\aholders\x12\x1d\n" +
 	"\n" +
-	"batch_size\x18\x06 \x01(\rR\tbatchSize\"\xa5\x01\n" +
+	"batch_size\x18\x06 \x01(\rR\tbatchSize\x12\x1d\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tR\tresidency\"\xa5\x01\n" +
 	"\vReservation\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.bivane.wire.v1.MemberR\amembers\x12\"\n" +

@@ -101,9 +101,10 @@ type NodeDescriptor struct {
 	// The share of new replicas that the node leaves to other sites because it is busy.
 	SpillEighths uint32 `protobuf:"varint,15,opt,name=spill_eighths,json=spillEighths,proto3" json:"spill_eighths,omitempty"`
 	// See overlay.Health. The first two hold the values of overlay.Fault and overlay.DiskSpace.
-	Fault         uint32 `protobuf:"varint,260,opt,name=fault,proto3" json:"fault,omitempty"`
-	DiskSpace     uint32 `protobuf:"varint,261,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
-	Bypassed      bool   `protobuf:"varint,262,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
+	Fault         uint32   `protobuf:"varint,260,opt,name=fault,proto3" json:"fault,omitempty"`
+	DiskSpace     uint32   `protobuf:"varint,261,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
+	Bypassed      bool     `protobuf:"varint,262,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
+	Labels        []string `protobuf:"bytes,500,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +235,13 @@ func (x *NodeDescriptor) GetBypassed() bool {
 		return x.Bypassed
 	}
 	return false
+}
+
+func (x *NodeDescriptor) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 // NodeList is the nodes of a site. It is sent as a Snappy block, because their names and addresses
@@ -728,7 +736,7 @@ const file_bivane_wire_v1_overlay_proto_rawDesc = "" +
 	"Coordinate\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x02R\x06height\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\x02R\x05error\"\xa5\x03\n" +
+	"\x05error\x18\x03 \x01(\x02R\x05error\"\xbe\x03\n" +
 	"\x0eNodeDescriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -745,7 +753,8 @@ const file_bivane_wire_v1_overlay_proto_rawDesc = "" +
 	"\x05fault\x18\x84\x02 \x01(\rR\x05fault\x12\x1e\n" +
 	"\n" +
 	"disk_space\x18\x85\x02 \x01(\rR\tdiskSpace\x12\x1b\n" +
-	"\bbypassed\x18\x86\x02 \x01(\bR\bbypassed\"@\n" +
+	"\bbypassed\x18\x86\x02 \x01(\bR\bbypassed\x12\x17\n" +
+	"\x06labels\x18\xf4\x03 \x03(\tR\x06labels\"@\n" +
 	"\bNodeList\x124\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1e.bivane.wire.v1.NodeDescriptorR\x05nodes\"\xfe\x01\n" +
 	"\n" +

@@ -106,15 +106,17 @@ const (
 	ErrorCode_ERROR_CODE_INVALID_REQUEST       ErrorCode = 16
 	ErrorCode_ERROR_CODE_MOVE_REFUSED          ErrorCode = 17
 	// Terminal for the attempt. The gateway absorbs it, and sends the request with Response.fence_count.
-	ErrorCode_ERROR_CODE_FENCED                 ErrorCode = 18
-	ErrorCode_ERROR_CODE_HISTORY_CHANGED        ErrorCode = 30
-	ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN        ErrorCode = 31
-	ErrorCode_ERROR_CODE_CLIENT_EXPIRED         ErrorCode = 32
-	ErrorCode_ERROR_CODE_INVALID_YJS_UPDATE     ErrorCode = 40
-	ErrorCode_ERROR_CODE_MISSING_YJS_DEPENDENCY ErrorCode = 41
-	ErrorCode_ERROR_CODE_UPGRADE_PENDING        ErrorCode = 380
-	ErrorCode_ERROR_CODE_INVALID_CURSOR         ErrorCode = 381
-	ErrorCode_ERROR_CODE_HISTORY_EXPIRED        ErrorCode = 340
+	ErrorCode_ERROR_CODE_FENCED                  ErrorCode = 18
+	ErrorCode_ERROR_CODE_HISTORY_CHANGED         ErrorCode = 30
+	ErrorCode_ERROR_CODE_CLIENT_ID_TAKEN         ErrorCode = 31
+	ErrorCode_ERROR_CODE_CLIENT_EXPIRED          ErrorCode = 32
+	ErrorCode_ERROR_CODE_INVALID_YJS_UPDATE      ErrorCode = 40
+	ErrorCode_ERROR_CODE_MISSING_YJS_DEPENDENCY  ErrorCode = 41
+	ErrorCode_ERROR_CODE_UPGRADE_PENDING         ErrorCode = 380
+	ErrorCode_ERROR_CODE_INVALID_CURSOR          ErrorCode = 381
+	ErrorCode_ERROR_CODE_HISTORY_EXPIRED         ErrorCode = 340
+	ErrorCode_ERROR_CODE_RESIDENCY_CONFLICT      ErrorCode = 500
+	ErrorCode_ERROR_CODE_RESIDENCY_UNSATISFIABLE ErrorCode = 501
 )
 
 // Enum value maps for ErrorCode.
@@ -147,35 +149,39 @@ var (
 		380: "ERROR_CODE_UPGRADE_PENDING",
 		381: "ERROR_CODE_INVALID_CURSOR",
 		340: "ERROR_CODE_HISTORY_EXPIRED",
+		500: "ERROR_CODE_RESIDENCY_CONFLICT",
+		501: "ERROR_CODE_RESIDENCY_UNSATISFIABLE",
 	}
 	ErrorCode_value = map[string]int32{
-		"ERROR_CODE_UNSPECIFIED":            0,
-		"ERROR_CODE_REDIRECT":               1,
-		"ERROR_CODE_UNAVAILABLE":            2,
-		"ERROR_CODE_OVERLOADED":             3,
-		"ERROR_CODE_SITE_ISOLATED":          4,
-		"ERROR_CODE_RECOVERY_BLOCKED":       5,
-		"ERROR_CODE_NOT_INITIALIZED":        6,
-		"ERROR_CODE_NOT_FOUND":              7,
-		"ERROR_CODE_DELETED":                8,
-		"ERROR_CODE_CLIENT_SEQ_GAP":         9,
-		"ERROR_CODE_CLIENT_SEQ_REUSED":      10,
-		"ERROR_CODE_ALREADY_APPLIED":        11,
-		"ERROR_CODE_EXPECTED_SEQ_MISMATCH":  12,
-		"ERROR_CODE_SNAPSHOT_BEYOND_END":    13,
-		"ERROR_CODE_EDIT_TOO_LARGE":         14,
-		"ERROR_CODE_DOCUMENT_TOO_LARGE":     15,
-		"ERROR_CODE_INVALID_REQUEST":        16,
-		"ERROR_CODE_MOVE_REFUSED":           17,
-		"ERROR_CODE_FENCED":                 18,
-		"ERROR_CODE_HISTORY_CHANGED":        30,
-		"ERROR_CODE_CLIENT_ID_TAKEN":        31,
-		"ERROR_CODE_CLIENT_EXPIRED":         32,
-		"ERROR_CODE_INVALID_YJS_UPDATE":     40,
-		"ERROR_CODE_MISSING_YJS_DEPENDENCY": 41,
-		"ERROR_CODE_UPGRADE_PENDING":        380,
-		"ERROR_CODE_INVALID_CURSOR":         381,
-		"ERROR_CODE_HISTORY_EXPIRED":        340,
+		"ERROR_CODE_UNSPECIFIED":             0,
+		"ERROR_CODE_REDIRECT":                1,
+		"ERROR_CODE_UNAVAILABLE":             2,
+		"ERROR_CODE_OVERLOADED":              3,
+		"ERROR_CODE_SITE_ISOLATED":           4,
+		"ERROR_CODE_RECOVERY_BLOCKED":        5,
+		"ERROR_CODE_NOT_INITIALIZED":         6,
+		"ERROR_CODE_NOT_FOUND":               7,
+		"ERROR_CODE_DELETED":                 8,
+		"ERROR_CODE_CLIENT_SEQ_GAP":          9,
+		"ERROR_CODE_CLIENT_SEQ_REUSED":       10,
+		"ERROR_CODE_ALREADY_APPLIED":         11,
+		"ERROR_CODE_EXPECTED_SEQ_MISMATCH":   12,
+		"ERROR_CODE_SNAPSHOT_BEYOND_END":     13,
+		"ERROR_CODE_EDIT_TOO_LARGE":          14,
+		"ERROR_CODE_DOCUMENT_TOO_LARGE":      15,
+		"ERROR_CODE_INVALID_REQUEST":         16,
+		"ERROR_CODE_MOVE_REFUSED":            17,
+		"ERROR_CODE_FENCED":                  18,
+		"ERROR_CODE_HISTORY_CHANGED":         30,
+		"ERROR_CODE_CLIENT_ID_TAKEN":         31,
+		"ERROR_CODE_CLIENT_EXPIRED":          32,
+		"ERROR_CODE_INVALID_YJS_UPDATE":      40,
+		"ERROR_CODE_MISSING_YJS_DEPENDENCY":  41,
+		"ERROR_CODE_UPGRADE_PENDING":         380,
+		"ERROR_CODE_INVALID_CURSOR":          381,
+		"ERROR_CODE_HISTORY_EXPIRED":         340,
+		"ERROR_CODE_RESIDENCY_CONFLICT":      500,
+		"ERROR_CODE_RESIDENCY_UNSATISFIABLE": 501,
 	}
 )
 
@@ -291,6 +297,8 @@ type Request struct {
 	RequestId uint64 `protobuf:"fixed64,46,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The hash of the tenant whose share of each node the request uses, or 0. A node that ignores it limits nobody.
 	Tenant uint32 `protobuf:"fixed32,280,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// For an operation that may create the document. It needs cluster version 5.
+	Residency *Residency `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Append
@@ -463,6 +471,13 @@ func (x *Request) GetTenant() uint32 {
 		return x.Tenant
 	}
 	return 0
+}
+
+func (x *Request) GetResidency() *Residency {
+	if x != nil {
+		return x.Residency
+	}
+	return nil
 }
 
 func (x *Request) GetOperation() isRequest_Operation {
@@ -746,6 +761,60 @@ func (*Request_ReadChanges) isRequest_Operation() {}
 
 func (*Request_HistoryRead) isRequest_Operation() {}
 
+// Residency is the label of a document that a request creates. The owner of one with another label refuses the request. It is immutable.
+type Residency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Label string                 `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
+	// The owner also refuses the request if the document has no label. A token's claim alone does not require one.
+	IsRequired    bool `protobuf:"varint,2,opt,name=is_required,json=isRequired,proto3" json:"is_required,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Residency) Reset() {
+	*x = Residency{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Residency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Residency) ProtoMessage() {}
+
+func (x *Residency) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Residency.ProtoReflect.Descriptor instead.
+func (*Residency) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Residency) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Residency) GetIsRequired() bool {
+	if x != nil {
+		return x.IsRequired
+	}
+	return false
+}
+
 // EarlyRead takes a read to the owner through a voter of the home shard, while its router looks the owner up.
 type EarlyRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -759,7 +828,7 @@ type EarlyRead struct {
 
 func (x *EarlyRead) Reset() {
 	*x = EarlyRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[1]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +840,7 @@ func (x *EarlyRead) String() string {
 func (*EarlyRead) ProtoMessage() {}
 
 func (x *EarlyRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[1]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +853,7 @@ func (x *EarlyRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyRead.ProtoReflect.Descriptor instead.
 func (*EarlyRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{1}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EarlyRead) GetOrigin() string {
@@ -857,7 +926,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +938,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +951,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Append) GetClientId() string {
@@ -1022,7 +1091,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1103,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1116,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Parking) GetRequiredStateVector() []byte {
@@ -1071,7 +1140,7 @@ type ParkedUpdate struct {
 
 func (x *ParkedUpdate) Reset() {
 	*x = ParkedUpdate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1152,7 @@ func (x *ParkedUpdate) String() string {
 func (*ParkedUpdate) ProtoMessage() {}
 
 func (x *ParkedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1165,7 @@ func (x *ParkedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedUpdate.ProtoReflect.Descriptor instead.
 func (*ParkedUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ParkedUpdate) GetClientId() string {
@@ -1145,7 +1214,7 @@ type SnapshotGuard struct {
 
 func (x *SnapshotGuard) Reset() {
 	*x = SnapshotGuard{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1226,7 @@ func (x *SnapshotGuard) String() string {
 func (*SnapshotGuard) ProtoMessage() {}
 
 func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1239,7 @@ func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotGuard.ProtoReflect.Descriptor instead.
 func (*SnapshotGuard) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotGuard) GetSeq() uint64 {
@@ -1219,7 +1288,7 @@ type CompactedSize struct {
 
 func (x *CompactedSize) Reset() {
 	*x = CompactedSize{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1300,7 @@ func (x *CompactedSize) String() string {
 func (*CompactedSize) ProtoMessage() {}
 
 func (x *CompactedSize) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1313,7 @@ func (x *CompactedSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactedSize.ProtoReflect.Descriptor instead.
 func (*CompactedSize) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompactedSize) GetSeq() uint64 {
@@ -1292,7 +1361,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1373,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1386,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -1415,7 +1484,7 @@ type HistoryRead struct {
 
 func (x *HistoryRead) Reset() {
 	*x = HistoryRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1496,7 @@ func (x *HistoryRead) String() string {
 func (*HistoryRead) ProtoMessage() {}
 
 func (x *HistoryRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1509,7 @@ func (x *HistoryRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRead.ProtoReflect.Descriptor instead.
 func (*HistoryRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryRead) GetAtSeq() uint64 {
@@ -1506,7 +1575,7 @@ type HistoryHead struct {
 
 func (x *HistoryHead) Reset() {
 	*x = HistoryHead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1587,7 @@ func (x *HistoryHead) String() string {
 func (*HistoryHead) ProtoMessage() {}
 
 func (x *HistoryHead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1600,7 @@ func (x *HistoryHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryHead.ProtoReflect.Descriptor instead.
 func (*HistoryHead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryHead) GetSeq() uint64 {
@@ -1609,7 +1678,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1690,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1703,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Version) GetSeq() uint64 {
@@ -1677,7 +1746,7 @@ type CachedContent struct {
 
 func (x *CachedContent) Reset() {
 	*x = CachedContent{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1758,7 @@ func (x *CachedContent) String() string {
 func (*CachedContent) ProtoMessage() {}
 
 func (x *CachedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1771,7 @@ func (x *CachedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedContent.ProtoReflect.Descriptor instead.
 func (*CachedContent) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CachedContent) GetHistoryId() uint64 {
@@ -1758,7 +1827,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1839,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1852,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fragment) GetOffset() uint64 {
@@ -1823,7 +1892,7 @@ type ContentChunk struct {
 
 func (x *ContentChunk) Reset() {
 	*x = ContentChunk{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1904,7 @@ func (x *ContentChunk) String() string {
 func (*ContentChunk) ProtoMessage() {}
 
 func (x *ContentChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1917,7 @@ func (x *ContentChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChunk.ProtoReflect.Descriptor instead.
 func (*ContentChunk) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ContentChunk) GetTransferId() uint64 {
@@ -1924,7 +1993,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2005,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2018,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -2001,7 +2070,7 @@ type SnapshotBase struct {
 
 func (x *SnapshotBase) Reset() {
 	*x = SnapshotBase{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2082,7 @@ func (x *SnapshotBase) String() string {
 func (*SnapshotBase) ProtoMessage() {}
 
 func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2095,7 @@ func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBase.ProtoReflect.Descriptor instead.
 func (*SnapshotBase) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotBase) GetSeq() uint64 {
@@ -2055,7 +2124,7 @@ type CompactionSource struct {
 
 func (x *CompactionSource) Reset() {
 	*x = CompactionSource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2136,7 @@ func (x *CompactionSource) String() string {
 func (*CompactionSource) ProtoMessage() {}
 
 func (x *CompactionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2149,7 @@ func (x *CompactionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
 func (*CompactionSource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CompactionSource) GetSnapshotIndex() uint64 {
@@ -2108,7 +2177,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2189,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2202,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Create) GetCompletesId() bool {
@@ -2152,7 +2221,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2233,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2246,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 // Locate returns the location record, confirmed by the owner.
@@ -2189,7 +2258,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2270,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2283,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 // Move moves the document to a site on an operator's command.
@@ -2227,7 +2296,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2308,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2321,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Move) GetSite() string {
@@ -2273,7 +2342,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2354,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2367,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Relocate) GetReplicaId() uint64 {
@@ -2344,7 +2413,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2425,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2438,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -2455,7 +2524,7 @@ type StopRegistration struct {
 
 func (x *StopRegistration) Reset() {
 	*x = StopRegistration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2536,7 @@ func (x *StopRegistration) String() string {
 func (*StopRegistration) ProtoMessage() {}
 
 func (x *StopRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2549,7 @@ func (x *StopRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRegistration.ProtoReflect.Descriptor instead.
 func (*StopRegistration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StopRegistration) GetNodeName() string {
@@ -2515,7 +2584,7 @@ type VerifiedShardCommand struct {
 
 func (x *VerifiedShardCommand) Reset() {
 	*x = VerifiedShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2596,7 @@ func (x *VerifiedShardCommand) String() string {
 func (*VerifiedShardCommand) ProtoMessage() {}
 
 func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2609,7 @@ func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VerifiedShardCommand) GetUpdates() []*VerifiedShardCommand_Update {
@@ -2567,7 +2636,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2648,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2661,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -2614,7 +2683,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2695,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2708,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -2665,7 +2734,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2746,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2759,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -2745,7 +2814,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2826,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2839,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -2793,7 +2862,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2874,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2887,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -2859,7 +2928,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2940,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2953,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -2924,7 +2993,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3005,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3018,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -3022,7 +3091,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3103,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3116,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -3118,7 +3187,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3199,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3212,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -3259,7 +3328,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3340,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3353,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Response) GetError() *Error {
@@ -3538,7 +3607,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3619,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3632,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Timing) GetRoute() []string {
@@ -3596,7 +3665,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3677,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3690,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -3682,7 +3751,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3763,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3776,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -3763,7 +3832,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3844,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3857,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -3829,13 +3898,15 @@ type Page struct {
 	// The edits up to this seq precede the owner's last period without an editor. It is set only in the answer to a read
 	// of a Yjs document that has an editor, and clients do not know it.
 	SeqBeforeEditors uint64 `protobuf:"varint,11,opt,name=seq_before_editors,json=seqBeforeEditors,proto3" json:"seq_before_editors,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Configuration.residency. It is set only in the answer to a read, and clients do not know it.
+	Residency     string `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3918,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3931,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -3947,6 +4018,13 @@ func (x *Page) GetSeqBeforeEditors() uint64 {
 	return 0
 }
 
+func (x *Page) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
+}
+
 // Location answers Locate.
 type Location struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3966,7 +4044,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3978,7 +4056,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3991,7 +4069,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -4065,7 +4143,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4155,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4168,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -4195,7 +4273,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4285,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4298,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -4299,7 +4377,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4389,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4402,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -4380,7 +4458,7 @@ type VerifiedShardCommand_Update struct {
 
 func (x *VerifiedShardCommand_Update) Reset() {
 	*x = VerifiedShardCommand_Update{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4392,7 +4470,7 @@ func (x *VerifiedShardCommand_Update) String() string {
 func (*VerifiedShardCommand_Update) ProtoMessage() {}
 
 func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4405,7 +4483,7 @@ func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand_Update.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand_Update) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24, 0}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *VerifiedShardCommand_Update) GetKey() string {
@@ -4426,7 +4504,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xfa\f\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xb4\r\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -4452,7 +4530,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bearly_id\x18- \x01(\x06R\aearlyId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18. \x01(\x06R\trequestId\x12\x17\n" +
-	"\x06tenant\x18\x98\x02 \x01(\aR\x06tenant\x120\n" +
+	"\x06tenant\x18\x98\x02 \x01(\aR\x06tenant\x128\n" +
+	"\tresidency\x18\xf4\x03 \x01(\v2\x19.bivane.wire.v1.ResidencyR\tresidency\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +
 	"\bsnapshot\x18\n" +
@@ -4474,7 +4553,11 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0elist_documents\x18\xfe\x02 \x01(\v2\x1d.bivane.wire.v1.ListDocumentsH\x00R\rlistDocuments\x12A\n" +
 	"\fread_changes\x18\xff\x02 \x01(\v2\x1b.bivane.wire.v1.ReadChangesH\x00R\vreadChanges\x12A\n" +
 	"\fhistory_read\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryReadH\x00R\vhistoryReadB\v\n" +
-	"\toperation\"\x9e\x01\n" +
+	"\toperation\"B\n" +
+	"\tResidency\x12\x14\n" +
+	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1f\n" +
+	"\vis_required\x18\x02 \x01(\bR\n" +
+	"isRequired\"\x9e\x01\n" +
 	"\tEarlyRead\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12$\n" +
 	"\x0eorigin_boot_id\x18\x02 \x01(\x06R\foriginBootId\x121\n" +
@@ -4755,7 +4838,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xaa\x03\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xc9\x03\n" +
 	"\x04Page\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4772,7 +4855,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x05flags\x18\r \x01(\rR\x05flags\x12%\n" +
 	"\x0esnapshot_index\x18\x0e \x01(\x04R\rsnapshotIndex\x12\"\n" +
 	"\rhas_no_editor\x18\f \x01(\bR\vhasNoEditor\x12,\n" +
-	"\x12seq_before_editors\x18\v \x01(\x04R\x10seqBeforeEditorsB\x0e\n" +
+	"\x12seq_before_editors\x18\v \x01(\x04R\x10seqBeforeEditors\x12\x1d\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tR\tresidencyB\x0e\n" +
 	"\f_invalid_seq\"\xcd\x01\n" +
 	"\bLocation\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x12\n" +
@@ -4820,7 +4904,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +
 	"\x1aDOCUMENT_FLAG_KEEP_DELETED\x10\x02\x12\x1c\n" +
-	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xd4\x06\n" +
+	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xa1\a\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +
@@ -4849,7 +4933,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"!ERROR_CODE_MISSING_YJS_DEPENDENCY\x10)\x12\x1f\n" +
 	"\x1aERROR_CODE_UPGRADE_PENDING\x10\xfc\x02\x12\x1e\n" +
 	"\x19ERROR_CODE_INVALID_CURSOR\x10\xfd\x02\x12\x1f\n" +
-	"\x1aERROR_CODE_HISTORY_EXPIRED\x10\xd4\x02*7\n" +
+	"\x1aERROR_CODE_HISTORY_EXPIRED\x10\xd4\x02\x12\"\n" +
+	"\x1dERROR_CODE_RESIDENCY_CONFLICT\x10\xf4\x03\x12'\n" +
+	"\"ERROR_CODE_RESIDENCY_UNSATISFIABLE\x10\xf5\x03*7\n" +
 	"\x04Tier\x12\x10\n" +
 	"\fTIER_GATEWAY\x10\x00\x12\r\n" +
 	"\tTIER_SITE\x10\x01\x12\x0e\n" +
@@ -4869,142 +4955,144 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),                   // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),                      // 1: bivane.wire.v1.ErrorCode
 	(Tier)(0),                           // 2: bivane.wire.v1.Tier
 	(*Request)(nil),                     // 3: bivane.wire.v1.Request
-	(*EarlyRead)(nil),                   // 4: bivane.wire.v1.EarlyRead
-	(*Append)(nil),                      // 5: bivane.wire.v1.Append
-	(*Parking)(nil),                     // 6: bivane.wire.v1.Parking
-	(*ParkedUpdate)(nil),                // 7: bivane.wire.v1.ParkedUpdate
-	(*SnapshotGuard)(nil),               // 8: bivane.wire.v1.SnapshotGuard
-	(*CompactedSize)(nil),               // 9: bivane.wire.v1.CompactedSize
-	(*Read)(nil),                        // 10: bivane.wire.v1.Read
-	(*HistoryRead)(nil),                 // 11: bivane.wire.v1.HistoryRead
-	(*HistoryHead)(nil),                 // 12: bivane.wire.v1.HistoryHead
-	(*Version)(nil),                     // 13: bivane.wire.v1.Version
-	(*CachedContent)(nil),               // 14: bivane.wire.v1.CachedContent
-	(*Fragment)(nil),                    // 15: bivane.wire.v1.Fragment
-	(*ContentChunk)(nil),                // 16: bivane.wire.v1.ContentChunk
-	(*Snapshot)(nil),                    // 17: bivane.wire.v1.Snapshot
-	(*SnapshotBase)(nil),                // 18: bivane.wire.v1.SnapshotBase
-	(*CompactionSource)(nil),            // 19: bivane.wire.v1.CompactionSource
-	(*Create)(nil),                      // 20: bivane.wire.v1.Create
-	(*Delete)(nil),                      // 21: bivane.wire.v1.Delete
-	(*Locate)(nil),                      // 22: bivane.wire.v1.Locate
-	(*Move)(nil),                        // 23: bivane.wire.v1.Move
-	(*Relocate)(nil),                    // 24: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),                // 25: bivane.wire.v1.ShardCommand
-	(*StopRegistration)(nil),            // 26: bivane.wire.v1.StopRegistration
-	(*VerifiedShardCommand)(nil),        // 27: bivane.wire.v1.VerifiedShardCommand
-	(*ShardRead)(nil),                   // 28: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),              // 29: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil),          // 30: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),                   // 31: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),                // 32: bivane.wire.v1.ShardListing
-	(*Backup)(nil),                      // 33: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),               // 34: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),                // 35: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),                     // 36: bivane.wire.v1.Restore
-	(*Response)(nil),                    // 37: bivane.wire.v1.Response
-	(*Timing)(nil),                      // 38: bivane.wire.v1.Timing
-	(*Ack)(nil),                         // 39: bivane.wire.v1.Ack
-	(*Edit)(nil),                        // 40: bivane.wire.v1.Edit
-	(*Ancestor)(nil),                    // 41: bivane.wire.v1.Ancestor
-	(*Page)(nil),                        // 42: bivane.wire.v1.Page
-	(*Location)(nil),                    // 43: bivane.wire.v1.Location
-	(*Error)(nil),                       // 44: bivane.wire.v1.Error
-	(*Interest)(nil),                    // 45: bivane.wire.v1.Interest
-	(*Delivery)(nil),                    // 46: bivane.wire.v1.Delivery
-	(*VerifiedShardCommand_Update)(nil), // 47: bivane.wire.v1.VerifiedShardCommand.Update
-	(*PublishSummaries)(nil),            // 48: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),                   // 49: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),               // 50: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),                 // 51: bivane.wire.v1.ReadChanges
-	(*Node)(nil),                        // 52: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),                 // 53: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),                      // 54: bivane.wire.v1.Record
-	(*Summary)(nil),                     // 55: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),                 // 56: bivane.wire.v1.SummaryPage
+	(*Residency)(nil),                   // 4: bivane.wire.v1.Residency
+	(*EarlyRead)(nil),                   // 5: bivane.wire.v1.EarlyRead
+	(*Append)(nil),                      // 6: bivane.wire.v1.Append
+	(*Parking)(nil),                     // 7: bivane.wire.v1.Parking
+	(*ParkedUpdate)(nil),                // 8: bivane.wire.v1.ParkedUpdate
+	(*SnapshotGuard)(nil),               // 9: bivane.wire.v1.SnapshotGuard
+	(*CompactedSize)(nil),               // 10: bivane.wire.v1.CompactedSize
+	(*Read)(nil),                        // 11: bivane.wire.v1.Read
+	(*HistoryRead)(nil),                 // 12: bivane.wire.v1.HistoryRead
+	(*HistoryHead)(nil),                 // 13: bivane.wire.v1.HistoryHead
+	(*Version)(nil),                     // 14: bivane.wire.v1.Version
+	(*CachedContent)(nil),               // 15: bivane.wire.v1.CachedContent
+	(*Fragment)(nil),                    // 16: bivane.wire.v1.Fragment
+	(*ContentChunk)(nil),                // 17: bivane.wire.v1.ContentChunk
+	(*Snapshot)(nil),                    // 18: bivane.wire.v1.Snapshot
+	(*SnapshotBase)(nil),                // 19: bivane.wire.v1.SnapshotBase
+	(*CompactionSource)(nil),            // 20: bivane.wire.v1.CompactionSource
+	(*Create)(nil),                      // 21: bivane.wire.v1.Create
+	(*Delete)(nil),                      // 22: bivane.wire.v1.Delete
+	(*Locate)(nil),                      // 23: bivane.wire.v1.Locate
+	(*Move)(nil),                        // 24: bivane.wire.v1.Move
+	(*Relocate)(nil),                    // 25: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),                // 26: bivane.wire.v1.ShardCommand
+	(*StopRegistration)(nil),            // 27: bivane.wire.v1.StopRegistration
+	(*VerifiedShardCommand)(nil),        // 28: bivane.wire.v1.VerifiedShardCommand
+	(*ShardRead)(nil),                   // 29: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),              // 30: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil),          // 31: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),                   // 32: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),                // 33: bivane.wire.v1.ShardListing
+	(*Backup)(nil),                      // 34: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),               // 35: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),                // 36: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),                     // 37: bivane.wire.v1.Restore
+	(*Response)(nil),                    // 38: bivane.wire.v1.Response
+	(*Timing)(nil),                      // 39: bivane.wire.v1.Timing
+	(*Ack)(nil),                         // 40: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 41: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 42: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 43: bivane.wire.v1.Page
+	(*Location)(nil),                    // 44: bivane.wire.v1.Location
+	(*Error)(nil),                       // 45: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 46: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 47: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 48: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 49: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 50: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 51: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 52: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 53: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 54: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 55: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 56: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 57: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
-	5,  // 0: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
-	10, // 1: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
-	17, // 2: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	20, // 3: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	21, // 4: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	22, // 5: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	23, // 6: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	25, // 7: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	28, // 8: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	29, // 9: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	31, // 10: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	36, // 11: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	24, // 12: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	48, // 13: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	49, // 14: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	50, // 15: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	51, // 16: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
-	11, // 17: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
-	3,  // 18: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
-	9,  // 19: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	8,  // 20: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
-	6,  // 21: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
-	18, // 22: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	45, // 23: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	14, // 24: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	33, // 25: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	41, // 26: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
-	42, // 27: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	15, // 28: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	44, // 29: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	19, // 30: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	18, // 31: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	52, // 32: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	53, // 33: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	53, // 34: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	53, // 35: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	54, // 36: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	55, // 37: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
-	26, // 38: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
-	47, // 39: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
-	30, // 40: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	53, // 41: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	34, // 42: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	17, // 43: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	40, // 44: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	7,  // 45: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	35, // 46: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	44, // 47: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	54, // 48: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	39, // 49: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	42, // 50: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	43, // 51: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	54, // 52: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	15, // 53: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	32, // 54: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	34, // 55: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	33, // 56: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	7,  // 57: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	56, // 58: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
-	12, // 59: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
-	13, // 60: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
-	38, // 61: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
-	17, // 62: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	40, // 63: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	54, // 64: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 65: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 66: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 67: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	42, // 68: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	44, // 69: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	4,  // 0: bivane.wire.v1.Request.residency:type_name -> bivane.wire.v1.Residency
+	6,  // 1: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
+	11, // 2: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
+	18, // 3: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
+	21, // 4: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	22, // 5: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	23, // 6: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	24, // 7: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	26, // 8: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	29, // 9: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	30, // 10: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	32, // 11: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	37, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	25, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	49, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	50, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	51, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	52, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	12, // 18: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
+	3,  // 19: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
+	10, // 20: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	9,  // 21: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
+	7,  // 22: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
+	19, // 23: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
+	46, // 24: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	15, // 25: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	34, // 26: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	42, // 27: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
+	43, // 28: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	16, // 29: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	45, // 30: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	20, // 31: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	19, // 32: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
+	53, // 33: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	54, // 34: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	54, // 35: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	54, // 36: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	55, // 37: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	56, // 38: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	27, // 39: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
+	48, // 40: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	31, // 41: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	54, // 42: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	35, // 43: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	18, // 44: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	41, // 45: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	8,  // 46: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	36, // 47: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	45, // 48: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	55, // 49: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	40, // 50: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	43, // 51: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	44, // 52: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	55, // 53: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	16, // 54: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	33, // 55: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	35, // 56: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	34, // 57: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	8,  // 58: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	57, // 59: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	13, // 60: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
+	14, // 61: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
+	39, // 62: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
+	18, // 63: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	41, // 64: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	55, // 65: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 66: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 67: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 68: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	43, // 69: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	45, // 70: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -5034,22 +5122,22 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_ReadChanges)(nil),
 		(*Request_HistoryRead)(nil),
 	}
-	file_bivane_wire_v1_request_proto_msgTypes[2].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[5].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[7].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[6].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[8].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[9].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[30].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[10].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[31].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[39].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[42].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[32].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[40].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,9 @@ var statusByCode = map[string]int{
 	protocol.CodePresenceTooLarge:    http.StatusRequestEntityTooLarge,
 	protocol.CodeDiskFull:            http.StatusInsufficientStorage,
 	protocol.CodeOverloaded:          http.StatusTooManyRequests,
+
+	protocol.CodeResidencyConflict:      http.StatusForbidden,
+	protocol.CodeResidencyUnsatisfiable: http.StatusUnprocessableEntity,
 }
 
 // details is the body of an error response. Its type is the default, "about:blank".

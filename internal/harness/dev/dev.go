@@ -78,7 +78,7 @@ func runCluster(ctx context.Context, executable string, options Options, layout 
 	cluster, err := launcher.New(launcher.Config{
 		Binary: binary, Directory: options.Directory, BasePort: options.BasePort,
 		Map: layout.buildMap(), NodeCounts: slices.Repeat([]int{layout.NodesPerSite}, len(layout.Sites)),
-		ArchiveURL: options.ArchiveURL, ArchiveInterval: options.ArchiveInterval,
+		ArchiveURL: options.ArchiveURL, ArchiveInterval: options.ArchiveInterval, HasRegionLabels: true,
 		OnProgress: func(message string) { fmt.Fprintln(output, message) },
 		OnExit: func(node *launcher.Node, cause error) {
 			if isReady.Load() && ctx.Err() == nil {

@@ -104,6 +104,9 @@ func (n *Node) writeConfig() error {
 		}
 		values["upgrade_nodes"] = names
 	}
+	if region := c.config.Map.Sites[n.SiteIndex].Region; c.config.HasRegionLabels && region != "" {
+		values["labels"] = []string{region}
+	}
 	if c.config.Placement != "" {
 		values["placement"] = c.config.Placement
 	}

@@ -9,6 +9,8 @@ import (
 
 // Constraints is what one group requires of the nodes of its replicas. The zero value requires only what every group does.
 type Constraints struct {
+	// Residency, unless it is empty, is a label that the node must have.
+	Residency string
 	// Holders have a replica of the group already, so their nodes need no free capacity.
 	Holders []*wire.Member
 	// HasRefusedSize, unless it is nil, reports whether a node that is not full is too full for this group.
@@ -19,11 +21,16 @@ type Constraints struct {
 // for a replica rests on it. Preferences among the eligible nodes, and the rule of one voter in each
 // failure domain, belong to the callers.
 func IsEligible(constraints Constraints, node *Node) bool {
-	if node.Draining || node.peer != nil && !node.peer.IsAvailable() {
+	if !constraints.HasLabel(node) || node.Draining || node.peer != nil && !node.peer.IsAvailable() {
 		return false
 	}
 	isOnNode := func(holder *wire.Member) bool { return holder.Node.Name == node.Node.Name }
 	return !constraints.IsFull(node) || slices.ContainsFunc(constraints.Holders, isOnNode)
+}
+
+// HasLabel reports whether node satisfies Residency.
+func (c Constraints) HasLabel(node *Node) bool {
+	return c.Residency == "" || slices.Contains(node.Labels, c.Residency)
 }
 
 // IsFull reports whether node lacks the capacity for a new replica of the group.
@@ -40,7 +47,8 @@ func (s *Site) CanHost(constraints Constraints) bool {
 // cannot serve or are stopping. It returns nil unless the site can host.
 func (o *Overlay) HostPeer(site *Site, position uint64, constraints Constraints) *link.Peer {
 	host := o.getPeer(site.selectHost(position, constraints))
-	if suspected := site.selectNode(position, (*Node).isSuspected); host == nil && suspected != nil {
+	isSuspected := func(node *Node) bool { return node.isSuspected() && constraints.HasLabel(node) }
+	if suspected := site.selectNode(position, isSuspected); host == nil && suspected != nil {
 		// The caller needs the site, so a background redial would be too slow.
 		o.getPeer(suspected).Probe()
 	}

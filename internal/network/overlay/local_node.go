@@ -65,7 +65,7 @@ func (p *descriptorPublisher) chooseVersion(minVersion uint64) uint64 {
 func (p *descriptorPublisher) buildDescriptor(draining, full bool, minVersion uint64) *wire.NodeDescriptor {
 	return &wire.NodeDescriptor{
 		Name: p.env.Self.Name, Address: p.env.Self.Address, ClientUrl: p.overlay.config.ClientURL, AdminUrl: p.overlay.config.AdminURL,
-		Draining: draining, Full: full, Version: p.chooseVersion(minVersion),
+		Draining: draining, Full: full, Version: p.chooseVersion(minVersion), Labels: p.env.Labels,
 	}
 }
 

@@ -17,6 +17,7 @@ type Node struct {
 	Node                *wire.Node
 	ClientURL, AdminURL string
 	Draining, Full      bool
+	Labels              []string
 	Health
 
 	descriptor *wire.NodeDescriptor

@@ -129,7 +129,7 @@ func (r *siteRegistry) storeDescriptor(site *Site, descriptor *wire.NodeDescript
 	}
 	*node = Node{
 		Node:      &wire.Node{Name: descriptor.Name, Site: site.name, FailureDomain: site.failureDomain, Address: descriptor.Address},
-		ClientURL: descriptor.ClientUrl, AdminURL: descriptor.AdminUrl,
+		ClientURL: descriptor.ClientUrl, AdminURL: descriptor.AdminUrl, Labels: descriptor.Labels,
 		Draining: descriptor.Draining, Full: descriptor.Full, Health: decodeHealth(descriptor), descriptor: descriptor,
 	}
 	if r.overlay.links.FindPeer(descriptor.Name) != nil {

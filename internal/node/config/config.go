@@ -31,6 +31,7 @@ type Config struct {
 	DataDirectory string
 	UpgradeNodes  []string
 	FailureDomain string
+	Labels        []string
 	Seeds         []string
 
 	CAFile, CertFile, KeyFile string
@@ -68,6 +69,7 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 	keys.SortFlags = false
 	keys.StringVar(&c.DataDirectory, "data-dir", "", "directory of the node's stored data (required)")
 	keys.StringVar(&c.FailureDomain, "failure-domain", "", "name shared by the sites that can fail together (default: the site's name)")
+	keys.StringSliceVar(&c.Labels, "labels", nil, "residency labels of the documents that this node may store, besides those without one")
 	keys.StringSliceVar(&c.Seeds, "seeds", nil, "peer addresses of a few nodes to join through, as HOST:PORT")
 	keys.StringSliceVar(&c.UpgradeNodes, "upgrade-nodes", nil, "names of all nodes, for the upgrade from release 0.1.0")
 	keys.StringVar(&c.CAFile, "ca-file", "", "certificate of the cluster's authority (required)")

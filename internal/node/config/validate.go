@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/gateway/origin"
 	"github.com/bivane/fabric/internal/storage/objectstore"
@@ -31,6 +32,11 @@ func (c *Config) validateKeys() (err error) {
 	check("ca_file", checkPresent(c.CAFile))
 	check("cert_file", checkPresent(c.CertFile))
 	check("key_file", checkPresent(c.KeyFile))
+	for _, label := range c.Labels {
+		if failure := protocol.ValidateLabel(label); failure != nil {
+			check("labels", errors.New(failure.Message))
+		}
+	}
 	for _, seed := range c.Seeds {
 		check("seeds", checkDialAddress(seed))
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/bivane/fabric/internal/operations/maintenance"
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/placement/repair"
+	"github.com/bivane/fabric/internal/placement/residency"
 	"github.com/bivane/fabric/internal/serving/cache"
 	"github.com/bivane/fabric/internal/serving/offload"
 	"github.com/bivane/fabric/internal/serving/routing"
@@ -149,7 +150,8 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.router = routing.NewRouter(env, f.links, f.overlay, f.engine, handler)
 	f.sessions = session.NewManager(env, f.links, f.overlay, f.router, handler)
 	f.standbys = standby.NewWatcher(env, f.links, f.overlay, f.engine)
-	f.placer = placement.New(env, f.links, f.overlay, f.migrator, f.sessions, config.Placement, config.ReplicaCount)
+	labels := residency.NewRegistry(env, f.links, f.membership)
+	f.placer = placement.New(env, f.links, f.overlay, f.migrator, labels, f.sessions, config.Placement, config.ReplicaCount)
 	f.offload = offload.New(env, f.overlay, handler)
 	f.directory = directory.New(env, f.links, f.engine, f.router, f.placer.ChooseInitialMembers, f.membership.IsLost)
 	f.names = &naming.Generator{Env: env, Overlay: f.overlay, Engine: f.engine, PrepareRoute: f.sessions.PrepareRoute}

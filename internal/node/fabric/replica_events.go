@@ -214,8 +214,8 @@ func (w wiring) CheckCapacity() error {
 }
 
 // ChooseFollowers implements migration.Handler.
-func (w wiring) ChooseFollowers(key string, count int, holders []*wire.Node) []*wire.Node {
-	return w.placer.ChooseFollowers(key, count, holders)
+func (w wiring) ChooseFollowers(group location.Group, count int, holders []*wire.Node) []*wire.Node {
+	return w.placer.ChooseFollowers(group, count, holders)
 }
 
 // NewContentOmitter implements migration.Handler.

@@ -38,6 +38,10 @@ func (w wiring) serveMachine(replica *replication.Replica, from *link.Peer, requ
 		if machine.RefuseOtherHistory(request.HistoryId, reply) {
 			return
 		}
+		if conflict := request.Residency.CheckDocument(replica.Configuration().Residency); conflict != nil {
+			replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{Error: conflict} })
+			return
+		}
 		if machine.NeedsFencing(request) {
 			site := request.GetMove().GetSite()
 			machine.ExecuteFenced(document.Attempt{
@@ -282,6 +286,9 @@ func (w wiring) CheckReady() *wire.Error {
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED,
 		"node %q is in no cluster yet: it is joining, or `bivane init` has not run", w.env.Self.Name)
 }
+
+// HasForeignDocument reports whether some document may have a residency that this node lacks. It is safe for concurrent use.
+func (f *Fabric) HasForeignDocument() bool { return f.placer.Labels.HasForeignDocument() }
 
 // SubmitQuery implements session.Handler.
 func (w wiring) SubmitQuery(request *wire.Request, done func(*wire.Response)) {

@@ -111,14 +111,14 @@ func (i *inspection) awaitService(deadline time.Duration, done func(obstacle str
 	isExpired := func() bool { return i.Env.Clock.Now() >= max(deadline, polls.lastSuccessAt+serviceTimeout) }
 	retry := func() { i.Env.Clock.AfterFunc(pollInterval, func() { i.awaitService(deadline, done) }) }
 	// A group's last poll is exempt from the limit, so that a failure is reported in time.
-	if polls.runningCount >= maxServicePollCount && !isExpired() && i.Placer.CheckDomainCount(location.MinVoterCount) == nil {
+	if polls.runningCount >= maxServicePollCount && !isExpired() && i.Placer.CheckDomainCount(location.MinVoterCount, i.newest.Configuration.Residency) == nil {
 		retry()
 		return
 	}
 	polls.runningCount++
 	i.Router.Submit(i.key, wire.NewLocateRequest(), func(response *wire.Response, _ *link.Peer) {
 		polls.runningCount--
-		switch shortage := i.Placer.CheckDomainCount(location.MinVoterCount); {
+		switch shortage := i.Placer.CheckDomainCount(location.MinVoterCount, i.newest.Configuration.Residency); {
 		case !response.Error.IsRetryable():
 			polls.lastSuccessAt = i.Env.Clock.Now()
 			done("")

@@ -32,11 +32,11 @@ type rebalancer struct {
 	changedAt map[*link.Peer]time.Duration
 }
 
-// findDestination returns the node that should hold this node's replica of key and can take it, or nil.
-func (b *rebalancer) findDestination(key string) *link.Peer {
-	ring := b.repairer.Overlay
+// findDestination returns the node that should hold this node's replica of group and can take it, or nil.
+func (b *rebalancer) findDestination(group location.Group) *link.Peer {
+	ring, key, constraints := b.repairer.Overlay, group.Key, overlay.Constraints{Residency: group.Residency}
 	// The shardKeeper places home shards.
-	if peer := ring.FindRangeHost(ring.LocalSite(), location.Position(key), overlay.Constraints{}); peer != nil && !peer.IsSelf() && !location.IsShardKey(key) {
+	if peer := ring.FindRangeHost(ring.LocalSite(), location.Position(key), constraints); peer != nil && !peer.IsSelf() && !location.IsShardKey(key) {
 		return peer
 	}
 	return nil
@@ -59,14 +59,14 @@ func (b *rebalancer) handleHealthChange(peer *link.Peer) {
 // the owner that placed it may have suspected another node.
 func (r *Repairer) HandleRecord(key string) {
 	r.copies.checkSpace()
-	if r.Engine.Find(key) != nil && r.rebalancer.findDestination(key) != nil {
+	if replica := r.Engine.Find(key); replica != nil && r.rebalancer.findDestination(replica.Group()) != nil {
 		r.rebalancer.requestPass()
 	}
 }
 
 // StartPass implements catalog.SweepHandler.
 func (b *rebalancer) StartPass() {
-	b.sweep.Select(catalog.Selection{IncludesKey: func(key string) bool { return b.findDestination(key) != nil }})
+	b.sweep.Select(catalog.Selection{IncludesKey: func(key string) bool { return b.findDestination(location.Group{Key: key}) != nil }})
 }
 
 // EndPass implements catalog.SweepHandler.
@@ -74,7 +74,7 @@ func (b *rebalancer) EndPass() { b.sweep.DelayNextPass() }
 
 // VisitReplica implements catalog.SweepHandler.
 func (b *rebalancer) VisitReplica(key string, state *wire.ReplicaState, done func()) {
-	r, destination := b.repairer, b.findDestination(key)
+	r, destination := b.repairer, b.findDestination(location.Group{Key: key, Residency: state.Record.Configuration.Residency})
 	if destination == nil {
 		done()
 		return

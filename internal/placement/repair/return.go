@@ -93,7 +93,7 @@ func (s *returnSweep) prepareReturn(key string, state *wire.ReplicaState) (voter
 	for index, site := range configuration.HomeSites {
 		if member := findMemberAt(configuration, site); member != nil {
 			voters, isNearer = append(voters, member.Node), isNearer || index == 0 && member.ReplicaId != state.ReplicaId
-		} else if host := s.sites.awaitHost(site, key); host != nil {
+		} else if host := s.sites.awaitHost(site, location.Group{Key: key, Residency: configuration.Residency}); host != nil {
 			voters, isNearer = append(voters, host), true
 		}
 	}

@@ -34,23 +34,23 @@ type monitoredSite struct {
 	isNeeded bool
 }
 
-// awaitHost returns the node of a stable site for key. Otherwise it returns nil, and a pass follows
+// awaitHost returns the node of a stable site for group. Otherwise it returns nil, and a pass follows
 // when there may be one.
-func (m *siteMonitor) awaitHost(name, key string) *wire.Node {
+func (m *siteMonitor) awaitHost(name string, group location.Group) *wire.Node {
 	r := m.repairer
 	if r.isSiteRemoved(name) {
 		return nil
 	}
 	index := slices.IndexFunc(m.sites, func(other *monitoredSite) bool { return other.name == name })
 	if index < 0 {
-		index, m.sites = len(m.sites), append(m.sites, &monitoredSite{name: name, position: location.Position(key), unusableAt: r.Env.Clock.Now()})
+		index, m.sites = len(m.sites), append(m.sites, &monitoredSite{name: name, position: location.Position(group.Key), unusableAt: r.Env.Clock.Now()})
 		m.timer.RunWithin(0)
 	}
 	if m.sites[index].isNeeded = true; !m.sites[index].isStable {
 		return nil
 	}
 	if site := r.Overlay.PeekSite(name); site != nil {
-		if peer := r.Placer.FindHost(key, site); peer != nil && !peer.IsRecovering() {
+		if peer := r.Placer.FindHost(group, site); peer != nil && !peer.IsRecovering() {
 			return peer.Node()
 		}
 	}

@@ -128,7 +128,7 @@ func (t *voterTarget) updateCount() bool {
 // needsResize reports whether the document of key has another number of voters than the target, and
 // enough failure domains can take those.
 func (r *Repairer) needsResize(key string, configuration *wire.Configuration) bool {
-	return r.differsFromTarget(key, configuration) && r.Placer.CheckDomainCount(r.target.count) == nil
+	return r.differsFromTarget(key, configuration) && r.Placer.CheckDomainCount(r.target.count, configuration.Residency) == nil
 }
 
 func (r *Repairer) differsFromTarget(key string, configuration *wire.Configuration) bool {

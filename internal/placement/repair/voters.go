@@ -43,9 +43,9 @@ func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
 			kept = append(kept, member.Node)
 		}
 	}
-	voters := r.Placer.ChooseNodes(replica.Key(), r.listCandidateSites(replica), kept[:min(len(kept), voterCount)], voterCount)
+	voters := r.Placer.ChooseNodes(replica.Group(), r.listCandidateSites(replica), kept[:min(len(kept), voterCount)], voterCount)
 	if len(voters) < voterCount {
-		voters = r.Placer.ChooseNodes(replica.Key(), r.Overlay.KnownSites(), voters, voterCount)
+		voters = r.Placer.ChooseNodes(replica.Group(), r.Overlay.KnownSites(), voters, voterCount)
 	}
 	// A group that cannot grow to its target must still be repaired.
 	if len(voters) < voterCount && (presentCount <= location.MinVoterCount || r.canShrink(replica, voters)) {
@@ -80,7 +80,7 @@ func (r *Repairer) addAbsentVoters(replica *replication.Replica, voters []*wire.
 // listCandidateSites returns the sites for new voters, the best first. A document's replica stays at its
 // site if another node there can take it. Next come its home sites, and the sites that have retained a copy.
 func (r *Repairer) listCandidateSites(replica *replication.Replica) (sites []*overlay.Site) {
-	nearby := r.Placer.ListNearbySites()
+	nearby := r.Placer.ListNearbySites(replica.Group())
 	if location.IsShardKey(replica.Key()) {
 		return slices.Concat(nearby[:1], r.Overlay.RingNeighbours(), nearby[1:])
 	}
@@ -133,7 +133,7 @@ func (r *Repairer) keepsFaultTolerance(replica *replication.Replica, voters []*w
 // canShrink reports whether the group may continue with a smaller quorum. Only a home shard does, and only
 // when an operator leaves too few failure domains, not while a remaining one is full.
 func (r *Repairer) canShrink(replica *replication.Replica, voters []*wire.Node) bool {
-	constraints := r.Placer.GetConstraints(replica.Key())
+	constraints := r.Placer.GetConstraints(replica.Group())
 	for _, site := range r.Overlay.KnownSites() {
 		isUsed := slices.ContainsFunc(voters, func(voter *wire.Node) bool { return voter.FailureDomain == site.FailureDomain() })
 		for _, node := range site.Nodes() {

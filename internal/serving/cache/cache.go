@@ -37,6 +37,8 @@ type Sources struct {
 	ReadReplica func(key string, start Position, endSeq uint64) (*wire.Page, *wire.Fragment)
 	// ChooseUpstream returns the Upstream for content of key. Its tier is at least tier.
 	ChooseUpstream func(key string, tier wire.Tier) Upstream
+	// HasForeignDocument reports whether some document may have a residency that this node lacks.
+	HasForeignDocument func() bool
 }
 
 // Statistics holds the counts of a Cache.
@@ -82,7 +84,7 @@ func (c *Cache) Statistics() Statistics {
 
 // AddPush stores pushed edits of a document that has recent readers, so that they need no second transfer.
 func (c *Cache) AddPush(key string, page *wire.Page) {
-	if d := c.documents[key]; d != nil && c.env.Clock.Now() < d.usedAt+lifetime {
+	if d := c.documents[key]; d != nil && c.env.Clock.Now() < d.usedAt+lifetime && !d.mayBeForeign() {
 		d.acquire()
 		_ = d.storeEdits(page.HistoryId, page.Edits) // A reader fetches what did not fit.
 		d.release()

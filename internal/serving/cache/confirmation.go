@@ -26,6 +26,9 @@ type confirmerID struct {
 	creates   bool
 	flags     uint32
 	backup    *wire.Backup
+	// These two are the fields of wire.Request.Residency.
+	residency         string
+	requiresResidency bool
 }
 
 // confirmer sends one confirmation for all the readers that have arrived since its last. A reader never
@@ -50,7 +53,7 @@ type reader struct {
 // confirmRead gets the linearizable state of the document for request. The caller holds d until done.
 func (d *document) confirmRead(request *wire.Request, upstream Upstream, done func(response *wire.Response, isComplete bool)) {
 	read, clock := request.GetRead(), d.cache.env.Clock
-	id := confirmerID{d.key, upstream, request.HistoryId, read.Create, read.GetFlags(), read.Backup}
+	id := confirmerID{d.key, upstream, request.HistoryId, read.Create, read.GetFlags(), read.Backup, request.Residency.GetLabel(), request.Residency.GetIsRequired()}
 	c := d.cache.confirmers[id]
 	if c == nil {
 		c = &confirmer{confirmerID: id, document: d}
@@ -81,6 +84,7 @@ func (c *confirmer) sendRequest() {
 		}
 		if response.Error == nil {
 			d.setVersion(getVersion(response))
+			d.recordResidency(response.Page)
 			requested.remaining = getConfirmedSpan(request.GetRead(), response)
 			needed := getConfirmedSpan(readers[0].request.GetRead(), response)
 			// An open must precede its session's edit. Other empty answers wait in the class Read, where they delay no commit.

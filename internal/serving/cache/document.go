@@ -3,6 +3,8 @@ package cache
 import (
 	"slices"
 	"time"
+
+	"github.com/bivane/fabric/internal/host"
 )
 
 // minRetainedBytes keeps a document out of the cache if its content costs about as much as a confirmation.
@@ -27,6 +29,10 @@ type document struct {
 	receivedAt time.Duration
 	// refusal is nil until a read has timed out during a transfer.
 	refusal *refusal
+	// isEligible is set once a confirmation has shown that this node satisfies the document's residency.
+	isEligible bool
+	// discardTimer is nil unless a foreign document has been released.
+	discardTimer *host.Timer
 }
 
 // acquireDocument returns the document of key. The caller must release it.
@@ -49,6 +55,8 @@ func (d *document) release() {
 	d.userCount--
 	if d.userCount == 0 && d.sizeBytes < minRetainedBytes {
 		d.removeSegments(func(*segment) bool { return true })
+	} else if d.userCount == 0 && d.mayBeForeign() {
+		d.scheduleDiscard()
 	}
 }
 

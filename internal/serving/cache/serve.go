@@ -41,6 +41,7 @@ func (c *Cache) ServeSite(site *link.Peer, key string, request *wire.Request, co
 		d, maxBytes := c.acquireDocument(key), inlineBytes
 		if response.Page != nil {
 			d.setVersion(getVersion(response))
+			d.recordResidency(response.Page)
 		}
 		s := d.newStream(site, request.GetRead(), response, wire.Tier_TIER_OWNER)
 		if request.ForwardCount > 0 {

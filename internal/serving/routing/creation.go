@@ -35,6 +35,14 @@ func (t *route) createDocument(creator *pendingRequest, isSpeculative bool, done
 		return !isSpeculative || t.record == nil && !t.isClosed()
 	}
 	t.router.handler.CreateDocument(Creation{t.key, creator.request, isSpeculative, shouldRegister}, func(record *wire.Record, failure *wire.Error) {
+		if failure.GetCode() == wire.ErrorCode_ERROR_CODE_RESIDENCY_UNSATISFIABLE {
+			if creator.createdGroupID != 0 {
+				creator.effect = effectPending
+			}
+			t.failRequests([]*pendingRequest{creator}, failure)
+			// The other requests may have another label.
+			failure = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "another request could not create the document: %s", failure.Message)
+		}
 		done(record, failure)
 		if creator.hasCreated(record) && creator.request.GetCreate() != nil && t.removeRequest(creator) {
 			creator.finish(t.router.env, &wire.Response{Created: true, LookupHops: creator.lookupHops}, nil)

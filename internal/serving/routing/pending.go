@@ -102,7 +102,8 @@ func ResolveRetry(request *wire.Request, response *wire.Response) {
 	case code == wire.ErrorCode_ERROR_CODE_FENCED:
 		response.Error = response.Error.CloneVT()
 		response.Error.FollowsEarlierAttempt = true
-	case code == wire.ErrorCode_ERROR_CODE_NOT_FOUND && request.GetRead() == nil && request.GetLocate() == nil:
+	case (code == wire.ErrorCode_ERROR_CODE_NOT_FOUND || code == wire.ErrorCode_ERROR_CODE_RESIDENCY_UNSATISFIABLE) &&
+		request.GetRead() == nil && request.GetLocate() == nil:
 		response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the document does not exist, but a node that did not answer may still run the request")
 	}

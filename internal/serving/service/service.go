@@ -43,6 +43,8 @@ type OpenOptions struct {
 	Subject string
 	// Tenant is that of the client's token.
 	Tenant admission.Tenant
+	// Residency, which may be nil, is wire.Request.Residency for an editor's open and appends.
+	Residency *wire.Residency
 	// HistoryID is the history that the client has seen, or 0. The session ends with HISTORY_CHANGED,
 	// and its appends are refused, once the document has another than this or than it had at the open.
 	HistoryID uint64

@@ -24,9 +24,10 @@ const slowAnswerDelay = 500 * time.Millisecond
 // An append that overtakes an earlier one finds a gap at the owner. That is not the client's fault, so
 // it is sent again after the earlier one.
 type appendQueue struct {
-	manager *Manager
-	key     string
-	tenant  admission.Tenant
+	manager   *Manager
+	key       string
+	tenant    admission.Tenant
+	residency *wire.Residency
 	// historyID is 0 until the session knows its history.
 	historyID uint64
 	// routeToken is the client's, until the first answer. An append has priority, so it may overtake the open.
@@ -137,6 +138,7 @@ func (q *appendQueue) sendBatch(index int) int {
 	}
 	first, wasOldest := q.unfinished[index], index == 0
 	request := &wire.Request{Tenant: uint32(q.tenant), HistoryId: q.historyID, RouteToken: q.routeToken, Operation: &wire.Request_Append{Append: edits}}
+	request.Residency = q.residency
 	request.SetElapsed(first.sentAt - first.receivedAt)
 	// After a retryable error, the client itself repeats an attempt that may still arrive.
 	request.HasAbandonedAttempt = wasOldest && edits.FirstClientSeq <= q.failedClientSeq

@@ -32,6 +32,8 @@ type Handler interface {
 	ReadReplica(key string, start cache.Position, endSeq uint64) (*wire.Page, *wire.Fragment)
 	// HasRevivedHomeShard reports whether the home shard of a document is known to have been revived.
 	HasRevivedHomeShard(key string) bool
+	// HasForeignDocument implements cache.Sources.HasForeignDocument.
+	HasForeignDocument() bool
 	// SubmitQuery runs a listing or a poll of the change feed.
 	SubmitQuery(request *wire.Request, done func(*wire.Response))
 	// CompleteID returns the ID of a new document, which starts with stem.
@@ -74,7 +76,7 @@ func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overla
 		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{}, slowLog: timing.NewLog(env),
 		fenceCounts: map[fenceID]uint64{}, knownSeqs: map[string]uint64{},
 	}
-	m.cache = cache.New(env, cache.Sources{ReadReplica: handler.ReadReplica, ChooseUpstream: m.chooseUpstream})
+	m.cache = cache.New(env, cache.Sources{ReadReplica: handler.ReadReplica, ChooseUpstream: m.chooseUpstream, HasForeignDocument: handler.HasForeignDocument})
 	m.localPages.timer = env.Clock.NewTimer(m.localPages.publishPages)
 	return m
 }

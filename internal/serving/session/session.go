@@ -66,7 +66,9 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 	gatewayFeed := m.getFeed(feedID{location.DocumentKey(options.DocumentID), wire.Tier_TIER_GATEWAY})
 	opened := &session{
 		feed: gatewayFeed, options: options, listener: listener, cursor: options.After,
-		appends: appendQueue{manager: m, key: gatewayFeed.key, historyID: options.HistoryID, routeToken: options.RouteToken, tenant: options.Tenant},
+		appends: appendQueue{
+			manager: m, key: gatewayFeed.key, historyID: options.HistoryID, routeToken: options.RouteToken, tenant: options.Tenant, residency: options.Residency,
+		},
 	}
 	gatewayFeed.sessions = append(gatewayFeed.sessions, opened)
 	if options.Editor {
@@ -130,6 +132,7 @@ func (s *session) catchUp() {
 		read.Limit = new(uint32(0))
 	}
 	request := &wire.Request{Tenant: uint32(s.options.Tenant), RouteToken: s.options.RouteToken, Operation: &wire.Request_Read{Read: read}}
+	request.Residency = s.options.Residency
 	if read.KeepDeleted {
 		request.HistoryId = s.options.HistoryID // Another history refuses the session, so it must not get the flag.
 	}

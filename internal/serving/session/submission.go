@@ -46,7 +46,11 @@ type submission struct {
 // submitToSite runs a request of this gateway. Only here may a request get a newer fence count, which
 // keeps the attempts of an answered request fenced wherever they still are (I11).
 func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
-	if failure := m.handler.CheckReady(); failure != nil {
+	failure := m.handler.CheckReady()
+	if failure == nil && request.Residency != nil && !m.env.ClusterVersion.IsFinalized() {
+		failure = wire.NewError(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "%v", m.env.ClusterVersion.CheckFeature("residency"))
+	}
+	if failure != nil {
 		m.env.Clock.AfterFunc(0, func() { done(&wire.Response{Error: failure}, nil) })
 		return
 	}

@@ -5,6 +5,7 @@ package testbed
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -73,12 +74,13 @@ func (c *Cluster) AddSite(name string, siteIndex int) {
 	c.siteIndexes[name], c.FailureDomains[name] = siteIndex, c.config.Sites[siteIndex].FailureDomain
 }
 
-// StartNode adds a node to site and starts it. Its name is also its address.
+// StartNode adds a node to site and starts it. Its name is also its address, and its label is the site's region.
 func (c *Cluster) StartNode(name, site string) *world.Node {
-	self := &wire.Node{Name: name, Site: site, FailureDomain: c.config.Sites[c.siteIndexes[site]].FailureDomain}
+	described := c.config.Sites[c.siteIndexes[site]]
+	self := &wire.Node{Name: name, Site: site, FailureDomain: described.FailureDomain}
 	return c.AddNode(self, func(env *host.Environment) world.Program {
 		return c.config.NewProgram(c.FindNode(env.Self.Address), env)
-	})
+	}, strings.Fields(described.Region)...)
 }
 
 // GetSiteIndex returns the index of the site of node.

@@ -35,7 +35,8 @@ type Node struct {
 	CPUTime, LoopCPUTime time.Duration
 	// Uplink limits what the node sends to other sites. Nil is unlimited.
 	Uplink *Uplink
-	// MaxClusterVersion is that of the host.Environment of the next boots.
+	// Labels and MaxClusterVersion are those of the host.Environment of the next boots.
+	Labels            []string
 	MaxClusterVersion version.Cluster
 
 	world        *World
@@ -48,11 +49,12 @@ type Node struct {
 
 // AddNode adds a node and starts it. Each start calls newProgram. An empty self.Address is set to
 // self.Name.
-func (w *World) AddNode(self *wire.Node, newProgram func(*host.Environment) Program) *Node {
+func (w *World) AddNode(self *wire.Node, newProgram func(*host.Environment) Program, labels ...string) *Node {
 	if self.Address == "" {
 		self.Address = self.Name
 	}
 	node := w.addStoppedNode(self, newProgram)
+	node.Labels = labels
 	node.Start()
 	return node
 }
@@ -95,6 +97,7 @@ func (n *Node) Start() {
 	b := newBoot(n, clock)
 	b.environment = &host.Environment{
 		Self:      n.Self,
+		Labels:    n.Labels,
 		BootID:    w.Random.Uint64() | 1,
 		Clock:     clock,
 		Admission: admission.New(admission.Config{Clock: &b.loop, Now: b.getUptime, Wake: b.loop.wake}),

@@ -1,0 +1,86 @@
+// Package residency knows which sites have a label, and which labels documents use.
+//
+// A document with a residency has its replicas only on nodes with that label (I12). Those nodes enforce that themselves, so the
+// registry and the overlay's descriptors only find them. The overlay alone would not do, because no node knows all sites.
+package residency
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/membership"
+)
+
+// These entries of the cluster state never change, so all nodes of a site write the same one.
+const (
+	// siteKeyPrefix and "LABEL/SITE" are the key of the failure domain of a site at which a node has had the label.
+	siteKeyPrefix = "label/"
+	// usedKeyPrefix and a label are the key of an empty entry, which precedes the first document with that residency.
+	usedKeyPrefix = "residency/"
+)
+
+// Registry is one node's view of the labels.
+type Registry struct {
+	env        *host.Environment
+	membership *membership.Membership
+	// sitesByLabel has a wire.Node without a name for each site.
+	sitesByLabel       map[string][]*wire.Node
+	hasForeignDocument atomic.Bool
+}
+
+// NewRegistry publishes the labels of this node.
+func NewRegistry(env *host.Environment, links *link.Manager, members *membership.Membership) *Registry {
+	r := &Registry{env: env, membership: members, sitesByLabel: map[string][]*wire.Node{}}
+	r.addEntries(members.ListEntries(siteKeyPrefix))
+	r.addEntries(members.ListEntries(usedKeyPrefix))
+	links.SubscribeState(r.addEntries)
+	for _, label := range env.Labels {
+		members.MergeEntries(&wire.ClusterEntry{Key: siteKeyPrefix + label + "/" + env.Self.Site, Value: []byte(env.Self.FailureDomain)})
+	}
+	return r
+}
+
+func (r *Registry) addEntries(entries []*wire.ClusterEntry) {
+	for _, entry := range entries {
+		if label, isUsed := strings.CutPrefix(entry.Key, usedKeyPrefix); isUsed && !r.env.SatisfiesResidency(label) {
+			r.hasForeignDocument.Store(true)
+		} else if suffix, isSite := strings.CutPrefix(entry.Key, siteKeyPrefix); isSite {
+			label, name, _ := strings.Cut(suffix, "/")
+			others := slices.DeleteFunc(r.sitesByLabel[label], func(site *wire.Node) bool { return site.Site == name })
+			r.sitesByLabel[label] = append(others, &wire.Node{Site: name, FailureDomain: string(entry.Value)})
+		}
+	}
+}
+
+// ListSites returns the names of the sites that are not removed, and at which a node has or had label.
+func (r *Registry) ListSites(label string) (names []string) {
+	for _, site := range r.sitesByLabel[label] {
+		if !r.membership.IsLost(site) {
+			names = append(names, site.Site)
+		}
+	}
+	return names
+}
+
+// CountDomains returns the number of failure domains of ListSites, or limit if that is lower.
+func (r *Registry) CountDomains(label string, limit int) int {
+	var domains []string
+	for _, site := range r.sitesByLabel[label] {
+		if len(domains) < limit && !r.membership.IsLost(site) && !slices.Contains(domains, site.FailureDomain) {
+			domains = append(domains, site.FailureDomain)
+		}
+	}
+	return len(domains)
+}
+
+// RecordUse precedes the creation of a document with the residency label.
+func (r *Registry) RecordUse(label string) {
+	r.membership.MergeEntries(&wire.ClusterEntry{Key: usedKeyPrefix + label})
+}
+
+// HasForeignDocument reports whether some document may have a residency that this node lacks. It is safe for concurrent use.
+func (r *Registry) HasForeignDocument() bool { return r.hasForeignDocument.Load() }
