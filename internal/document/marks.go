@@ -1,14 +1,20 @@
 package document
 
 import (
-	"slices"
+	"cmp"
 
+	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // A duty is work that follows each change of a document, such as an upload to the archive. Its mark is replicated state, so
 // any later owner finds what remains. A mark is a log index and not a seq, which would miss snapshots and flags. It
 // names its history, so a new, restored or revived document, and one of an earlier release, has every duty pending.
+//
+// A new mark is unlogged until the next change carries it. If the document closes first, each replica keeps it outside the
+// replicated state, as replication.DutyProgress.
 
 // DutyCount is the number of values of wire.Duty.
 const DutyCount = 2
@@ -29,29 +35,66 @@ func (s *Split) SetObserver(observer Observer) { s.observer = observer }
 // PrepareClose implements replication.DutyHolder.
 func (s *Split) PrepareClose() bool { return s.observer == nil || s.observer.PrepareClose() }
 
-// GetSettledDuties implements replication.DutyHolder.
-func (s *Split) GetSettledDuties() (mask uint32, generation uint64) {
-	// An interrupted restore has no duty until its next part.
-	isUnfinished := (s.state.Restore != nil || s.log.Configuration().CreatedByRestore) && !isLastPart(s.state.Restore)
-	if isUnfinished && s.env.ClusterVersion.IsFinalized() {
-		_, generation = s.log.History()
-		return 1<<DutyCount - 1, generation
-	}
-	for _, mark := range s.state.DutyMarks {
-		if s.IsCovered(mark) {
-			mask |= 1 << mark.Duty
-			_, generation = s.log.History()
-		}
-	}
-	return mask, generation
+// isUnfinishedRestore reports whether the document has no duty until the next part of its restore.
+func isUnfinishedRestore(state *wire.DocumentState, configuration *wire.Configuration) bool {
+	return (state.Restore != nil || configuration.CreatedByRestore) && !isLastPart(state.Restore)
 }
 
-// GetMark returns a copy of the committed mark of duty.
-func (s *Split) GetMark(duty wire.Duty) *wire.DutyMark {
+// GetDutyProgress implements replication.DutyHolder.
+func (s *Split) GetDutyProgress() (progress replication.DutyProgress) {
+	if isUnfinishedRestore(&s.state, s.log.Configuration()) && s.env.ClusterVersion.IsFinalized() {
+		return replication.DutyProgress{SettledMask: 1<<DutyCount - 1}
+	}
+	for duty := range wire.Duty(DutyCount) {
+		if mark := s.findMark(duty); mark != nil && s.IsCovered(mark) && (duty != wire.Duty_DUTY_ARCHIVE || !s.needsMarkEntry()) {
+			progress.SettledMask |= 1 << duty
+		}
+	}
+	if mark := s.unloggedMarks[wire.Duty_DUTY_ARCHIVE]; mark != nil {
+		progress.UnloggedMark = disk.Encode(mark)
+	}
+	return progress
+}
+
+// AddDutyProgress implements replication.DutyHolder. The feed's mark has no content, so its bit stands for it.
+func (s *Split) AddDutyProgress(progress replication.DutyProgress) {
+	if len(progress.UnloggedMark) > 0 {
+		s.AddMark(disk.Decode[wire.DutyMark](progress.UnloggedMark))
+	}
+	const feed = wire.Duty_DUTY_FEED
+	if progress.SettledMask&(1<<feed) != 0 && !isUnfinishedRestore(&s.state, s.log.Configuration()) {
+		mark := s.NewMark(feed)
+		mark.Index = s.state.ChangedIndex
+		s.AddMark(mark)
+	}
+}
+
+// findLoggedMark returns the mark of duty in the replicated state, or nil.
+func (s *Split) findLoggedMark(duty wire.Duty) *wire.DutyMark {
 	if int(duty) < len(s.state.DutyMarks) {
-		return s.state.DutyMarks[duty].CloneVT()
+		return s.state.DutyMarks[duty]
+	}
+	return nil
+}
+
+func (s *Split) findMark(duty wire.Duty) *wire.DutyMark {
+	return cmp.Or(s.unloggedMarks[duty], s.findLoggedMark(duty))
+}
+
+// GetMark returns a copy of the newest mark of duty.
+func (s *Split) GetMark(duty wire.Duty) *wire.DutyMark {
+	if mark := s.findMark(duty); mark != nil {
+		return mark.CloneVT()
 	}
 	return &wire.DutyMark{Duty: duty}
+}
+
+// isNewerMark reports whether mark says more than other, which may be nil.
+func (s *Split) isNewerMark(mark, other *wire.DutyMark) bool {
+	if mark.HistoryId != other.GetHistoryId() {
+		return mark.HistoryId == getHistoryID(s.log) || other.GetHistoryId() != getHistoryID(s.log) && mark.Index > other.GetIndex()
+	}
+	return mark.Index > other.Index
 }
 
 // NewMark returns the mark that covers the applied state.
@@ -70,7 +113,7 @@ func (s *Split) IsCovered(mark *wire.DutyMark) bool {
 
 // CountBytesAfter returns the size of the applied changes after mark.
 func (s *Split) CountBytesAfter(mark *wire.DutyMark) uint64 {
-	return s.state.LoggedBytes - min(mark.LoggedBytes, s.state.LoggedBytes)
+	return s.state.LoggedBytes - min(mark.GetLoggedBytes(), s.state.LoggedBytes)
 }
 
 // ChangedIndex returns the log index of the last change, or 0 if cluster version 4 made that.
@@ -79,19 +122,25 @@ func (s *Split) ChangedIndex() uint64 { return s.state.ChangedIndex }
 // TimeMs returns the Unix time of the last change, or 0 if cluster version 4 made that.
 func (s *Split) TimeMs() int64 { return s.state.TimeMs }
 
-// AddMark has the owner's next log entry carry mark. The cluster version must be finalized.
+// AddMark keeps mark until a log entry carries it, unless the split has a newer one. The cluster version must be finalized.
 func (s *Split) AddMark(mark *wire.DutyMark) {
-	p := s.getPipeline()
-	p.unsavedMarks = append(slices.DeleteFunc(p.unsavedMarks, func(old *wire.DutyMark) bool { return old.Duty == mark.Duty }), mark)
+	if s.isNewerMark(mark, s.findMark(mark.Duty)) {
+		s.unloggedMarks[mark.Duty] = mark
+	}
 }
 
-// SaveMarks proposes the marks that no entry has carried yet, and reports whether the owner has no uncommitted entry.
+// needsMarkEntry reports whether the archive's unlogged mark would remove what a snapshot has replaced. All replicas do that at one entry.
+func (s *Split) needsMarkEntry() bool {
+	const archive = wire.Duty_DUTY_ARCHIVE
+	return s.unloggedMarks[archive] != nil && s.state.ReplacedIndex > 0 && s.findLoggedMark(archive).GetIndex() < s.SnapshotIndex()
+}
+
+// SaveMarks proposes the unlogged marks if they cannot wait for a change, and reports whether the owner has no uncommitted entry.
 func (s *Split) SaveMarks() (isIdle bool) {
-	p := s.pipeline
-	if p != nil && len(p.unsavedMarks) > 0 && !s.log.Configuration().Deleted {
-		p.reserveBatch(editOverheadBytes)
+	if s.needsMarkEntry() && !s.log.Configuration().Deleted && len(s.getPipeline().batches) == 0 {
+		s.pipeline.reserveBatch(editOverheadBytes)
 	}
-	return p == nil || len(p.batches) == 0
+	return s.pipeline == nil || len(s.pipeline.batches) == 0
 }
 
 // advanceTime returns the time of the next change, or 0 before the cluster version is finalized.
@@ -105,7 +154,11 @@ func (p *pipeline) advanceTime() int64 {
 
 // completeCommand precedes the proposal of command.
 func (p *pipeline) completeCommand(command *wire.DocumentCommand) {
-	command.DutyMarks, p.unsavedMarks = p.unsavedMarks, nil
+	for duty, mark := range p.split.unloggedMarks {
+		if mark != nil && mark != p.proposedMarks[duty] {
+			command.DutyMarks, p.proposedMarks[duty] = append(command.DutyMarks, mark), mark
+		}
+	}
 	if isChange(command) && (len(command.Edits) == 0 || command.Snapshot != nil || command.Restore != nil) {
 		command.TimeMs = p.advanceTime()
 	}
@@ -157,6 +210,9 @@ func (s *Split) applyMarks(marks []*wire.DutyMark) {
 	s.createMarks()
 	for _, mark := range marks {
 		s.state.DutyMarks[mark.Duty] = mark.CloneVT()
+		if unlogged := s.unloggedMarks[mark.Duty]; unlogged != nil && !s.isNewerMark(unlogged, mark) {
+			s.unloggedMarks[mark.Duty] = nil
+		}
 	}
 	s.truncateArchived()
 }
@@ -164,7 +220,7 @@ func (s *Split) applyMarks(marks []*wire.DutyMark) {
 // truncateArchived removes the entries that a snapshot has replaced and that the archive has.
 func (s *Split) truncateArchived() {
 	if replacedIndex := s.state.ReplacedIndex; replacedIndex > 0 {
-		archivedIndex := s.GetMark(wire.Duty_DUTY_ARCHIVE).Index
+		archivedIndex := s.findLoggedMark(wire.Duty_DUTY_ARCHIVE).GetIndex()
 		s.log.TruncateLog(min(replacedIndex, archivedIndex))
 		s.discardReplacedSnapshots(archivedIndex)
 	}
@@ -174,4 +230,26 @@ func (s *Split) truncateArchived() {
 func (s *Split) GetFirstNeededIndex() uint64 {
 	firstIndex, _ := s.log.AppliedRange()
 	return max(firstIndex, s.state.ReplacedIndex+1)
+}
+
+// Summarize returns the feed's summary of the applied state, without the document's ID.
+func (s *Split) Summarize() *wire.Summary {
+	_, logIndex := s.log.AppliedRange()
+	return newSummary(&s.state, s.log.Configuration(), logIndex)
+}
+
+// SummarizeCheckpoint is Summarize for the unloaded replica with replicaState, whose value replication.SummaryName is stored.
+// It returns nil during a restore.
+func SummarizeCheckpoint(replicaState *wire.ReplicaState, stored []byte) *wire.Summary {
+	state, configuration := disk.Decode[wire.DocumentState](stored), replicaState.Record.Configuration
+	if isUnfinishedRestore(state, configuration) {
+		return nil
+	}
+	return newSummary(state, configuration, replicaState.CheckpointIndex)
+}
+
+func newSummary(state *wire.DocumentState, configuration *wire.Configuration, logIndex uint64) *wire.Summary {
+	return &wire.Summary{
+		Seq: state.Seq, SizeBytes: getContentBytes(state), UpdatedMs: state.TimeMs, HistoryId: location.GetHistoryID(configuration), LogIndex: logIndex,
+	}
 }

@@ -50,8 +50,8 @@ type pipeline struct {
 	hasOtherData bool
 	// isReservedForRestore is set from the proposal of the configuration that starts a restore's history.
 	isReservedForRestore bool
-	// unsavedMarks go into the next log entry.
-	unsavedMarks []*wire.DutyMark
+	// proposedMarks has the last of the split's unloggedMarks that went into a log entry.
+	proposedMarks [DutyCount]*wire.DutyMark
 }
 
 // batch is one log entry: the commands that arrived in one turn.

@@ -67,6 +67,8 @@ type Split struct {
 	pipeline *pipeline
 	// observer is nil unless an owner has duties.
 	observer Observer
+	// unloggedMarks has the marks that are newer than those in state, or nil. Nothing changes one.
+	unloggedMarks [DutyCount]*wire.DutyMark
 }
 
 // New loads a split from its last checkpoint.
@@ -108,7 +110,7 @@ func (s *Split) SizeBytes() uint64 {
 	logBytes := s.ContentBytes() + bytesPerEdit*(s.state.Seq-s.state.SnapshotSeq)
 	if s.state.ReplacedIndex > 0 {
 		// The log still has replaced entries, and so starts at the archive's mark.
-		if mark := s.GetMark(wire.Duty_DUTY_ARCHIVE); mark.Index < s.state.ReplacedIndex {
+		if mark := s.findLoggedMark(wire.Duty_DUTY_ARCHIVE); mark.GetIndex() < s.state.ReplacedIndex {
 			logBytes = max(logBytes, s.CountBytesAfter(mark))
 		}
 	}

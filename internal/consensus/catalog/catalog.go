@@ -6,6 +6,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -148,7 +150,8 @@ func (c *Catalog) indexEntry(e *entry, state *wire.ReplicaState) {
 		c.counts.Recovering--
 	}
 	e.hash, e.flags = computeHash(e.getKey(), state), e.flags&flagPinned|computeFlags(state)
-	e.openDuties = GetOpenDuties(e.getKey(), state)
+	e.duties.OpenMask = GetOpenDuties(e.getKey(), state)
+	e.duties.ownerIndex = int8(slices.IndexFunc(state.Record.Configuration.Members, func(member *wire.Member) bool { return member.ReplicaId == state.Record.OwnerId }))
 	if c.IsRecovering(state) {
 		e.flags |= flagRecovering
 		c.counts.Recovering++

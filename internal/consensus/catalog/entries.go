@@ -17,10 +17,9 @@ type entry struct {
 	// data is the key, followed by the compact form of the state.
 	data      string
 	placement *Placement
-	keyLength uint32
+	keyLength uint16
 	flags     entryFlags
-	// openDuties is the result of GetOpenDuties.
-	openDuties uint8
+	duties    Duties
 }
 
 // entryFlags lets a sweep skip a replica without decoding its state.
@@ -102,7 +101,7 @@ func (t *entryTable) setData(key string, data []byte) *entry {
 	position := location.Position(key)
 	entries, index, isFound := t.findIndex(Cursor{position, key})
 	if !isFound {
-		*entries = slices.Insert(*entries, index, entry{position: position, keyLength: uint32(len(key))})
+		*entries = slices.Insert(*entries, index, entry{position: position, keyLength: uint16(len(key))})
 		t.sizeBytes += entryBytes
 	}
 	stored := &(*entries)[index]

@@ -24,8 +24,6 @@ type Summary struct {
 	Fingerprint
 	Placement                          *Placement
 	IsRecovering, MayHaveMissedRemoval bool
-	// OpenDuties is the result of GetOpenDuties for the stored state.
-	OpenDuties uint8
 }
 
 // computeHash returns the hash in the fingerprint of state, or 0 if a survey would report more than that holds.
@@ -66,7 +64,7 @@ func (c *Catalog) ScanSummaries(cursor *Cursor, visit func(Summary)) (isComplete
 	return c.entries.scanEntries(cursor, func(e *entry) bool {
 		flags := c.getCurrentFlags(e)
 		summary := Summary{
-			Key: e.getKey(), Fingerprint: Fingerprint{Position: e.position}, Placement: e.placement, OpenDuties: e.openDuties,
+			Key: e.getKey(), Fingerprint: Fingerprint{Position: e.position}, Placement: e.placement,
 			IsRecovering: e.hasFlag(flagRecovering), MayHaveMissedRemoval: flags&flagMayHaveMissedRemoval != 0,
 		}
 		if !e.hasFlag(flagPinned) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
 )
 
 // HasOwnerDuties reports whether the owner has a move, a deletion or a revival to finish or a record to publish.
@@ -50,12 +51,42 @@ func GetOpenDuties(key string, state *wire.ReplicaState) uint8 {
 	}
 }
 
-// FindOpenDuties is GetOpenDuties for the stored state of key, which it does not decode.
-func (c *Catalog) FindOpenDuties(key string) uint8 {
+// Duties is the part of a replica's resident entry that package duty reads and writes. It is the index of that package's
+// backlog, which therefore needs no memory of its own however large it is.
+type Duties struct {
+	// PendingSince and RetryAt are in seconds of the clock, and 0 while no duty is known to be pending.
+	PendingSince, RetryAt int32
+	AttemptCount          uint8
+	// OpenMask is the result of GetOpenDuties for the stored state. Only the catalog writes it.
+	OpenMask   uint8
+	ownerIndex int8
+}
+
+// FindDuties returns nil if key has no active replica. The pointer is valid until the next creation or deletion of one.
+func (c *Catalog) FindDuties(key string) *Duties {
 	if found := c.entries.findEntry(key); found != nil {
-		return found.openDuties
+		return &found.duties
 	}
-	return 0
+	return nil
+}
+
+// ScanDuties is ScanSummaries for the replicas that have an open duty in mask, and resets the Duties of the others. It also
+// stops when visit returns false. owner is the peer of the owner in the stored state, or nil.
+func (c *Catalog) ScanDuties(cursor *Cursor, mask uint8, visit func(key string, duties *Duties, owner *link.Peer, isLoaded bool) bool) (isComplete bool) {
+	scannedCount := 0
+	return c.entries.scanEntries(cursor, func(e *entry) bool {
+		scannedCount++
+		if duties := &e.duties; duties.OpenMask&mask != 0 {
+			var owner *link.Peer
+			if duties.ownerIndex >= 0 {
+				owner = e.placement.Peers[duties.ownerIndex]
+			}
+			return visit(e.getKey(), duties, owner, e.hasFlag(flagPinned)) && scannedCount < maxScannedCount
+		} else if duties.PendingSince != 0 {
+			duties.PendingSince, duties.RetryAt, duties.AttemptCount = 0, 0, 0
+		}
+		return scannedCount < maxScannedCount
+	})
 }
 
 func computeFlags(state *wire.ReplicaState) (flags entryFlags) {

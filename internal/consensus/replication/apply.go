@@ -128,9 +128,7 @@ func (a *applier) writeCheckpoint() {
 	if a.machine != nil {
 		a.machine.Checkpoint()
 	}
-	if holder, hasDuties := a.machine.(DutyHolder); hasDuties {
-		r.state.SettledDuties, r.state.SettledGeneration = holder.GetSettledDuties()
-	}
+	setStoredProgress(r.state, r.getDutyProgress())
 	applied, truncated := r.log.Applied(), r.log.Truncated()
 	r.state.CheckpointTerm, r.state.CheckpointIndex = applied.Term, applied.Index
 	r.state.TruncatedTerm, r.state.TruncatedIndex = truncated.Term, truncated.Index

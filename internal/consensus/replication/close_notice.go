@@ -9,6 +9,7 @@ import (
 
 // A leader that closes its group sends each member one signal, which gets no answer. It carries the last commit, which no
 // later append would, so the follower applies its tail and closes too. A follower that misses it closes at followerIdleTimeout.
+// It also carries the DutyProgress, which therefore needs no log entry.
 // Most open documents are idle, so an owner that stays open for its subscribers lets its followers close in the same way.
 
 func (s *signaler) announceClose() {
@@ -21,29 +22,42 @@ func (s *signaler) announceClose() {
 	s.broadcastCommit(wire.SignalKind_SIGNAL_KIND_CLOSED)
 }
 
-// releaseFollowers sends an idle owner's last commit once, and reports whether it did.
+// releaseFollowers sends an idle owner's last commit and DutyProgress once, and reports whether it did.
 func (r *Replica) releaseFollowers() bool {
-	if r.leadership == nil || r.engine.getTime()-r.lastUsedAt < ownerIdleTimeout || r.isMonitored || r.leadership.releasedIndex == r.log.Last().Index {
+	if !r.IsOwner() || r.engine.getTime()-r.lastUsedAt < releaseTimeout || r.isMonitored {
 		return false
 	}
 	// The followers of a home shard answer lookups.
-	if !r.IsOwner() || !r.engine.env.ClusterVersion.IsFinalized() || location.IsShardKey(r.key) || catalog.HasOwnerDuties(r.state) {
+	notice := r.describeNotice()
+	if r.leadership.released == notice || !r.engine.env.ClusterVersion.IsFinalized() || location.IsShardKey(r.key) || catalog.HasOwnerDuties(r.state) {
 		return false
 	}
-	r.leadership.releasedIndex = r.log.Last().Index
+	r.leadership.released = notice
 	r.signaler.broadcastCommit(wire.SignalKind_SIGNAL_KIND_IDLE)
 	return true
 }
 
+// noticeContent tells whether a notice would differ from an earlier one.
+type noticeContent struct {
+	lastIndex   uint64
+	settledMask uint32
+}
+
+func (r *Replica) describeNotice() noticeContent {
+	return noticeContent{r.log.Last().Index, r.getDutyProgress().SettledMask}
+}
+
 func (s *signaler) broadcastCommit(kind wire.SignalKind) {
 	r := s.replica
+	progress := r.getDutyProgress()
 	for index := range r.endpoints {
 		if recipient := &r.endpoints[index]; recipient.replicaID != r.ID() && recipient.isReachable() {
-			notice := newSignal(r.key, r.state, recipient.replicaID, kind)
-			notice.GetSignal().CommitTerm, notice.GetSignal().Commit = r.log.Applied().Term, r.log.Applied().Index
-			notice.GetSignal().IsBackground = r.isBackground
+			message := newSignal(r.key, r.state, recipient.replicaID, kind)
+			notice := message.GetSignal()
+			notice.CommitTerm, notice.Commit, notice.IsBackground = r.log.Applied().Term, r.log.Applied().Index, r.isBackground
+			notice.SettledDuties, notice.UnloggedMark, notice.HistoryId = progress.SettledMask, progress.UnloggedMark, r.historyID
 			recipient.flushSpareAppends()
-			recipient.peer.Send(notice)
+			recipient.peer.Send(message)
 		}
 	}
 }
@@ -65,6 +79,7 @@ func (s *signaler) handleClose(notice *wire.Signal) {
 	if r.isUnloaded {
 		return
 	}
+	r.engine.adoptProgress(r.key, notice)
 	wasFollowing := notice.Term == r.Term() && notice.From == r.core.LeaderID()
 	if notice.Kind == wire.SignalKind_SIGNAL_KIND_CLOSED {
 		s.handleDenial(notice)

@@ -98,7 +98,7 @@ func (e *Export) ReadChunk(maxBytes int) (chunk *wire.Chunk, sizeBytes int) {
 			AppliedTerm: r.log.Applied().Term, AppliedIndex: r.log.Applied().Index,
 			TruncatedTerm: r.log.Truncated().Term, TruncatedIndex: r.log.Truncated().Index,
 			FirstIndex: r.state.FirstIndex, ControlIndexes: slices.Clone(r.state.ControlIndexes), IsBackground: r.isBackground,
-			SettledDuties: r.state.SettledDuties, SettledGeneration: r.state.SettledGeneration,
+			SettledDuties: r.state.SettledDuties, SettledGeneration: r.state.SettledGeneration, UnloggedMark: r.state.UnloggedMark,
 		}
 	}
 	return chunk, maxBytes - output.freeBytes

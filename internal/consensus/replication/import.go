@@ -218,7 +218,7 @@ func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) {
 		CheckpointTerm: header.AppliedTerm, CheckpointIndex: header.AppliedIndex,
 		TruncatedTerm: header.TruncatedTerm, TruncatedIndex: header.TruncatedIndex,
 		FirstIndex: header.FirstIndex, ControlIndexes: slices.Clone(header.ControlIndexes), RecoveredBootId: engine.env.BootID,
-		SettledDuties: header.SettledDuties, SettledGeneration: header.SettledGeneration,
+		SettledDuties: header.SettledDuties, SettledGeneration: header.SettledGeneration, UnloggedMark: slices.Clone(header.UnloggedMark),
 	}
 	i.getLogStore().deleteEach(slices.DeleteFunc(i.controlIndexes, func(index uint64) bool { return index > header.TruncatedIndex }))
 	if replica != nil {

@@ -18,6 +18,8 @@ const (
 	unloadPause          = 3 * time.Millisecond
 	// ownerIdleTimeout applies to an owner that has served a request.
 	ownerIdleTimeout = 20 * time.Second
+	// releaseTimeout lets the notice of an open document carry the feed's progress, which follows a change within about 22 s.
+	releaseTimeout = ownerIdleTimeout + 4*time.Second
 	// followerIdleTimeout applies while the owner has not closed the group.
 	followerIdleTimeout = 5 * time.Minute
 	minimumIdleTimeout  = 3 * time.Second
@@ -94,7 +96,7 @@ func (r *Replica) closeIdle() {
 		r.signaler.announceClose()
 	}
 	r.unloadFromMemory()
-	if r.state.HasTail || hasNewMark {
+	if r.state.HasTail || hasNewMark || r.getDutyProgress().SettledMask != getStoredProgress(r.state).SettledMask {
 		r.applier.writeCheckpoint()
 	}
 	r.engine.handler.HandleUnload(r.key, r.state)

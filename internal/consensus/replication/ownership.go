@@ -33,8 +33,8 @@ type leadership struct {
 	// configurationDone is not nil from the proposal of the entry at configurationIndex until it has been called.
 	configurationDone  func(isApplied bool)
 	configurationIndex uint64
-	// releasedIndex is the end of the log at the last releaseFollowers, or at the resumption of the term.
-	releasedIndex uint64
+	// released describes the last releaseFollowers, or the close before the resumption of the term.
+	released noticeContent
 	// hasChanged is set from markChanged until the end of the turn.
 	hasChanged bool
 	// handOverTimer is pending while an avoided owner waits for its successor.

@@ -103,6 +103,9 @@ func (r *Replica) HasReachableQuorum() bool { return r.endpoints.hasQuorum((*end
 func (r *Replica) StateMachine() StateMachine {
 	if r.applier.machine == nil {
 		r.applier.machine = r.engine.handler.NewStateMachine(r)
+		if holder, hasDuties := r.applier.machine.(DutyHolder); hasDuties {
+			holder.AddDutyProgress(getStoredProgress(r.state))
+		}
 	}
 	return r.applier.machine
 }

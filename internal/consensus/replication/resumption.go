@@ -37,7 +37,7 @@ func (r *Replica) resumeTerm() bool {
 	r.state.ClosedTerm, r.storedMark = nil, closed
 	r.core.ResumeTerm(r.engine.maxReadCount, closed.StoredMask)
 	r.leadership = newLeadership(r, r.core.Leader())
-	r.leadership.releasedIndex = r.log.Last().Index
+	r.leadership.released = r.describeNotice()
 	r.leadership.lastCommit.setVoters(r.Configuration(), closed.StoredMask)
 	r.votes.deferredPreVote = nil
 	// A member that is behind, lost or in a later term shows that in its answer. A request sends its own message.

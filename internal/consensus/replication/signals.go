@@ -17,10 +17,14 @@ func (e *Engine) HandleSignal(from *link.Peer, key string, signal *wire.Signal) 
 		if replica := e.findRecipient(from, key, signal); replica != nil {
 			replica.signaler.handleDemand(replica.endpoints.findByID(signal.From), signal)
 		}
+	case wire.SignalKind_SIGNAL_KIND_SETTLED:
+		e.adoptProgress(key, signal)
 	default:
 		replica := e.replicas[key]
 		if replica == nil && (signal.Kind == wire.SignalKind_SIGNAL_KIND_CLOSED || signal.Kind == wire.SignalKind_SIGNAL_KIND_IDLE) {
-			replica = e.loadIfUnapplied(key, signal)
+			if replica = e.loadIfUnapplied(key, signal); replica == nil {
+				e.adoptProgress(key, signal)
+			}
 		}
 		if replica == nil || replica.ID() != signal.To || replica.Configuration().GroupId != signal.GroupId {
 			return
@@ -85,7 +89,8 @@ func (s *signaler) handleDemand(sender *endpoint, signal *wire.Signal) {
 	}
 	switch {
 	case r.leadership != nil && signal.Kind == wire.SignalKind_SIGNAL_KIND_WAKE:
-		// The sender may have found another member lost or behind.
+		// The sender may have found another member lost or behind, or have missed a notice.
+		r.leadership.released = noticeContent{}
 		r.sender.broadcastHeartbeat()
 		s.sendSignal(sender, wire.SignalKind_SIGNAL_KIND_LEADER_ALIVE)
 	case r.leadership != nil:

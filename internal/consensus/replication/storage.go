@@ -101,6 +101,16 @@ func (v Values) Scan(start, end string, visit func(name, value []byte) bool) {
 	})
 }
 
+// InspectSummary returns the value SummaryName in the checkpoint of an unloaded replica, or false if that is damaged.
+func (e *Engine) InspectSummary(state *wire.ReplicaState) (summary []byte, isReadable bool) {
+	summary = state.Summary
+	isReadable = len(summary) > 0 || e.InspectValues(state, func(values Values) bool {
+		summary, _ = values.Get(SummaryName)
+		return true
+	})
+	return summary, isReadable
+}
+
 // InspectValues returns the result of inspect for the checkpoint of an unloaded replica, or false if that is damaged.
 func (e *Engine) InspectValues(state *wire.ReplicaState, inspect func(Values) bool) (result bool) {
 	id := storageID(state.StorageId)

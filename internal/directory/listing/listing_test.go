@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
+	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
@@ -144,6 +146,14 @@ func (c *cluster) catchUp(follower *consumer) (changeCount int) {
 	return changeCount
 }
 
+func (c *cluster) visitReplicas(visit func(engine *replication.Engine, key string)) {
+	for _, node := range c.Nodes() {
+		for documentID := range c.seqs {
+			visit(testbed.GetFabric(node).Engine(), location.DocumentKey(documentID))
+		}
+	}
+}
+
 func (c *cluster) injectFault() {
 	for _, node := range c.Nodes() {
 		if !node.IsRunning() {
@@ -235,7 +245,7 @@ func TestUnavailableHomeShardFailsAListingAndKeepsAConsumerBehind(t *testing.T) 
 	require.True(t, response.Error.IsRetryable() || response.SummaryPage.More)
 }
 
-func TestDocumentsFromBeforeTheFinalizationReachTheFeed(t *testing.T) {
+func TestDocumentsFromBeforeTheFinalizationReachTheFeedWithoutBeingLoaded(t *testing.T) {
 	c := startCluster(t, 1, true)
 	for range 10 {
 		c.appendEdit(c.createDocument("team/"))
@@ -251,7 +261,13 @@ func TestDocumentsFromBeforeTheFinalizationReachTheFeed(t *testing.T) {
 	c.RunFor(time.Second)
 	documentIDs, _ := c.listDocuments("team", 100)
 	require.Len(t, documentIDs, 10)
-	c.RunFor(time.Minute)
+	for range 30 {
+		c.RunFor(time.Second)
+		c.visitReplicas(func(engine *replication.Engine, key string) { require.Nil(t, engine.Find(key), key) })
+	}
+	c.visitReplicas(func(engine *replication.Engine, key string) {
+		require.Zero(t, catalog.GetOpenDuties(key, engine.Catalog().FindState(key))&(1<<wire.Duty_DUTY_FEED), key)
+	})
 	follower := &consumer{prefix: "team", seqs: map[string]uint64{}}
 	c.catchUp(follower)
 	require.Equal(t, c.seqs, follower.seqs)

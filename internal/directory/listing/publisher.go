@@ -25,9 +25,10 @@ const (
 	requestCost, summaryCost = 200 * time.Microsecond, 60 * time.Microsecond
 )
 
-// Publisher sends the summaries of a node's documents to their home shards. It implements duty.Worker.
+// Publisher sends the summaries of a node's documents to their home shards. It implements duty.CheckpointWorker.
 type Publisher struct {
 	Dependencies
+	engine *replication.Engine
 	// unsent is keyed by the index of a home shard.
 	unsent map[int][]publication
 	// dueIndexes holds the shards that the current round has yet to send to. A round has one deferred step at a time, so
@@ -38,23 +39,21 @@ type Publisher struct {
 
 type publication struct {
 	summary *wire.Summary
-	done    func(isStored bool)
+	done    func(duty.Outcome)
 }
 
 // NewPublisher returns an idle publisher.
-func NewPublisher(dependencies Dependencies) *Publisher {
-	p := &Publisher{Dependencies: dependencies, unsent: map[int][]publication{}}
+func NewPublisher(dependencies Dependencies, engine *replication.Engine) *Publisher {
+	p := &Publisher{Dependencies: dependencies, engine: engine, unsent: map[int][]publication{}}
 	p.timer = p.Env.Clock.NewTimer(p.startRound)
 	return p
 }
 
 // Summarize returns the summary of what replica has applied to split.
 func Summarize(replica *replication.Replica, split *document.Split) *wire.Summary {
-	_, logIndex := replica.AppliedRange()
-	return &wire.Summary{
-		DocumentId: location.DocumentID(replica.Key()), Seq: split.Seq(), SizeBytes: split.ContentBytes(), UpdatedMs: split.TimeMs(),
-		HistoryId: location.GetHistoryID(replica.Configuration()), LogIndex: logIndex,
-	}
+	summary := split.Summarize()
+	summary.DocumentId = location.DocumentID(replica.Key())
+	return summary
 }
 
 // GetPolicy implements duty.Worker.
@@ -62,14 +61,34 @@ func (p *Publisher) GetPolicy() duty.Policy { return duty.Policy{Interval: publi
 
 // Run implements duty.Worker.
 func (p *Publisher) Run(task duty.Task, done func(*wire.DutyMark)) {
-	index, mark := location.HomeShardIndex(task.Replica.Key()), task.Split.NewMark(wire.Duty_DUTY_FEED)
-	p.unsent[index] = append(p.unsent[index], publication{Summarize(task.Replica, task.Split), func(isStored bool) {
-		if isStored {
+	mark := task.Split.NewMark(wire.Duty_DUTY_FEED)
+	p.addPublication(task.Replica.Key(), Summarize(task.Replica, task.Split), func(outcome duty.Outcome) {
+		if outcome == duty.OutcomeDone {
 			done(mark)
 		} else {
 			done(nil)
 		}
-	}})
+	})
+}
+
+// RunOnCheckpoint implements duty.CheckpointWorker. A checkpoint is committed, and the home shard keeps the summary
+// with the highest log index, so the replica need not be the owner.
+func (p *Publisher) RunOnCheckpoint(key string, state *wire.ReplicaState, done func(duty.Outcome)) {
+	var summary *wire.Summary
+	if stored, isReadable := p.engine.InspectSummary(state); isReadable {
+		summary = document.SummarizeCheckpoint(state, stored)
+	}
+	if summary == nil {
+		done(duty.OutcomeNeedsOwner)
+		return
+	}
+	summary.DocumentId = location.DocumentID(key)
+	p.addPublication(key, summary, done)
+}
+
+func (p *Publisher) addPublication(key string, summary *wire.Summary, done func(duty.Outcome)) {
+	index := location.HomeShardIndex(key)
+	p.unsent[index] = append(p.unsent[index], publication{summary, done})
 	p.timer.RunWithin(sendDelay)
 }
 
@@ -110,7 +129,14 @@ func (p *Publisher) sendBatch(shardIndex int, batch []publication) {
 	request := &wire.Request{Operation: &wire.Request_PublishSummaries{PublishSummaries: publish}}
 	p.Router.Submit(location.ShardKey(shardIndex), request, func(response *wire.Response, _ *link.Peer) {
 		for _, next := range batch {
-			next.done(response.Error == nil && !slices.Contains(response.SummaryPage.GetRefusedIds(), next.summary.DocumentId))
+			switch {
+			case response.Error != nil:
+				next.done(duty.OutcomeFailed)
+			case slices.Contains(response.SummaryPage.GetRefusedIds(), next.summary.DocumentId):
+				next.done(duty.OutcomeNeedsOwner)
+			default:
+				next.done(duty.OutcomeDone)
+			}
 		}
 	})
 }

@@ -1,9 +1,11 @@
 package duty
 
 import (
+	"math"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
+	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -12,50 +14,63 @@ import (
 )
 
 const (
-	// visitInterval separates two visits of one replica.
-	visitInterval = 4 * time.Second
+	// passInterval separates two passes over the catalog. One takes about 2 ms for 200,000 replicas.
+	passInterval = 4 * time.Second
 	// followerDelay is how long a follower leaves a closed document to its last owner, while that is available. It doubles
 	// with each attempt, because the follower may not know that the duty is blocked.
 	followerDelay, maxDoublingCount = time.Minute, 6
-	// maxItemCount bounds the backlog. A scan of the catalog finds the other replicas when half of it is free.
-	maxItemCount = 1 << 16
-	// A step visits up to stepSize replicas.
-	stepSize  = 256
-	stepPause = 10 * time.Millisecond
+	// A step starts up to stepSize attempts.
+	stepSize                     = 32
+	scanCost, checkpointTaskCost = 100 * time.Microsecond, 10 * time.Microsecond
+	// maxCheckpointTaskCount bounds the running tasks of CheckpointWorkers, which take about 2 s each.
+	maxCheckpointTaskCount = 16 << 10
 	// maxWakeCount bounds the groups that are woken in a second.
 	maxWakeCount = 256
 	wakeCost     = 300 * time.Microsecond
+	// retryAtRunning is catalog.Duties.RetryAt during a task.
+	retryAtRunning = math.MaxInt32
 )
 
-// backlog is the index of the node's replicas that may have a pending duty. It finds their groups an owner.
+// backlog does the pending duties of the replicas that are not owned. It finds them in passes over the catalog, which is in the
+// order of the home shards, so a large backlog is published in full batches. A pass pauses at the bounds on its attempts.
 type backlog struct {
 	scheduler *Scheduler
 	links     *link.Manager
-	items     map[string]*item
-	// queue has the values of items, in the order of visitAt.
-	queue []*item
-	timer *host.Timer
-	// A scan continues at cursor if isScanning is set. needsScan is set if a replica may be missing before that.
-	cursor                catalog.Cursor
-	isScanning, needsScan bool
-	wakeCount             int
+	timer     *host.Timer
+	phase     passPhase
+	cursor    catalog.Cursor
+	// needsPass is set if a replica may be pending after the running pass.
+	needsPass                      bool
+	wakeCount, checkpointTaskCount int
+	totals, lastTotals             [document.DutyCount]total
 }
 
-type item struct {
-	key                   string
-	pendingSince, visitAt time.Duration
-	// followerSince starts followerDelay.
-	followerSince time.Duration
-	// owner is the node of the last owner, or nil until a visit has decoded the current state.
-	owner         *link.Peer
-	doublingCount uint8
-	// closedMask has the pending duties at the last visit, if the replica was then the owner of a closed document.
-	closedMask uint32
+type passPhase uint8
+
+const (
+	passIdle passPhase = iota
+	// passRunning has a deferred step.
+	passRunning
+	// passPaused lasts until an attempt ends.
+	passPaused
+)
+
+// total describes the closed documents with one pending duty whose last owner is on this node.
+type total struct {
+	documentCount int
+	pendingSince  time.Duration
 }
+
+// toSeconds returns a positive time for catalog.Duties.
+func toSeconds(clockTime time.Duration) int32 { return int32(max(0, clockTime)/time.Second) + 1 }
 
 func (b *backlog) start(scheduler *Scheduler, links *link.Manager) {
-	b.scheduler, b.links, b.items, b.timer = scheduler, links, map[string]*item{}, scheduler.env.Clock.NewTimer(b.runStep)
-	scheduler.engine.Catalog().OnWrite = b.reviewState
+	b.scheduler, b.links, b.timer = scheduler, links, scheduler.env.Clock.NewTimer(b.startPass)
+	scheduler.engine.Catalog().OnWrite = func(key string, state *wire.ReplicaState) {
+		if !b.needsPass && b.selectEnabled(catalog.GetOpenDuties(key, state)) != 0 {
+			b.requestPass()
+		}
+	}
 }
 
 // selectEnabled takes a result of catalog.GetOpenDuties.
@@ -63,119 +78,164 @@ func (b *backlog) selectEnabled(openDuties uint8) uint32 {
 	return b.scheduler.enabledMask & uint32(openDuties)
 }
 
-func (b *backlog) reviewState(key string, state *wire.ReplicaState) {
-	// A loaded replica with a tail writes its state again when it closes.
-	if b.selectEnabled(catalog.GetOpenDuties(key, state)) != 0 && (!state.HasTail || b.scheduler.engine.Find(key) == nil) {
-		b.addKey(key, b.scheduler.env.Clock.Now())
+// notePending gives the statistics the age of a change that an ownership has left.
+func (b *backlog) notePending(key string, pendingSince time.Duration) {
+	if duties := b.scheduler.engine.Catalog().FindDuties(key); duties != nil {
+		if since := toSeconds(pendingSince); duties.PendingSince == 0 || since < duties.PendingSince {
+			duties.PendingSince = since
+		}
 	}
 }
 
-func (b *backlog) addKey(key string, pendingSince time.Duration) {
-	switch known := b.items[key]; {
-	case known != nil:
-		known.pendingSince, known.owner = min(known.pendingSince, pendingSince), nil
-	case len(b.items) >= maxItemCount:
-		b.needsScan = true
-	default:
-		b.items[key] = &item{key: key, pendingSince: pendingSince, followerSince: b.scheduler.env.Clock.Now()}
-		b.enqueueItem(b.items[key])
+func (b *backlog) requestPass() {
+	if b.needsPass = true; b.phase == passIdle {
+		b.timer.RunWithin(passInterval)
 	}
 }
 
-func (b *backlog) enqueueItem(next *item) {
-	next.visitAt = b.scheduler.env.Clock.Now() + visitInterval
-	b.queue = append(b.queue, next)
-	b.timer.RunWithin(visitInterval)
+func (b *backlog) startPass() {
+	b.cursor, b.needsPass, b.totals = catalog.Cursor{}, false, [document.DutyCount]total{}
+	b.deferStep(0)
 }
 
-func (b *backlog) requestScan() {
-	b.needsScan = true
-	b.timer.RunWithin(visitInterval)
+func (b *backlog) deferStep(attemptCount int) {
+	b.phase = passRunning
+	b.scheduler.env.Admission.Defer(admission.Background, scanCost+time.Duration(attemptCount)*checkpointTaskCost, b.runStep)
+}
+
+func (b *backlog) isFull() bool {
+	return b.wakeCount >= maxWakeCount || b.checkpointTaskCount >= maxCheckpointTaskCount
+}
+
+// endAttempt takes the counter of the attempt's kind.
+func (b *backlog) endAttempt(count *int) {
+	if *count--; b.phase == passPaused && !b.isFull() {
+		b.deferStep(0)
+	}
 }
 
 func (b *backlog) runStep() {
-	now := b.scheduler.env.Clock.Now()
-	for count := 0; count < stepSize && len(b.queue) > 0 && b.queue[0].visitAt <= now; count++ {
-		next := b.queue[0]
-		b.queue[0], b.queue = nil, b.queue[1:]
-		if b.visitItem(next) {
-			b.enqueueItem(next)
-		} else {
-			delete(b.items, next.key)
-		}
+	var dueKeys []string
+	isComplete := b.scheduler.engine.Catalog().ScanDuties(&b.cursor, uint8(b.scheduler.enabledMask),
+		func(key string, duties *catalog.Duties, owner *link.Peer, isLoaded bool) bool {
+			if b.needsPass = true; b.visitReplica(key, duties, owner, isLoaded) {
+				dueKeys = append(dueKeys, key)
+			}
+			return len(dueKeys) < stepSize
+		})
+	for _, key := range dueKeys {
+		b.startAttempt(key)
 	}
-	if (b.isScanning || b.needsScan) && len(b.items) < maxItemCount/2 {
-		b.continueScan()
-		b.timer.RunWithin(stepPause)
-	}
-	if len(b.queue) > 0 {
-		// A tenth of visitInterval lets one step visit many replicas.
-		delay := b.queue[0].visitAt - now
-		if delay > 0 {
-			delay = max(delay, visitInterval/10)
+	switch {
+	case isComplete:
+		if b.phase, b.lastTotals = passIdle, b.totals; b.needsPass {
+			b.requestPass()
 		}
-		b.timer.RunWithin(max(delay, stepPause))
+	case b.isFull():
+		b.phase = passPaused
+	default:
+		b.deferStep(len(dueKeys))
 	}
 }
 
-func (b *backlog) continueScan() {
-	if !b.isScanning {
-		b.cursor, b.needsScan = catalog.Cursor{}, false
+// visitReplica reports whether an attempt is due.
+func (b *backlog) visitReplica(key string, duties *catalog.Duties, owner *link.Peer, isLoaded bool) bool {
+	now, isOwned := toSeconds(b.scheduler.env.Clock.Now()), false
+	if isLoaded {
+		replica := b.scheduler.engine.Find(key)
+		owner, isOwned = b.links.GetPeer(location.Owner(replica.Record())), replica.IsLeader()
 	}
-	b.isScanning = !b.scheduler.engine.Catalog().ScanSummaries(&b.cursor, func(replica catalog.Summary) {
-		if b.selectEnabled(replica.OpenDuties) != 0 {
-			b.addKey(replica.Key, b.scheduler.env.Clock.Now())
+	isLastOwner := owner != nil && owner.IsSelf()
+	hasOtherOwner := owner != nil && !isLastOwner && owner.IsAvailable()
+	isInUse := isOwned || isLoaded && hasOtherOwner
+	if duties.PendingSince == 0 || isInUse {
+		duties.PendingSince = now
+	}
+	if duties.RetryAt == 0 || isInUse && duties.RetryAt != retryAtRunning {
+		duties.RetryAt = now + int32(followerDelay/time.Second)<<duties.AttemptCount
+	}
+	if isInUse {
+		return false
+	}
+	pendingMask := b.selectEnabled(duties.OpenMask)
+	for duty := range b.totals {
+		if sum, since := &b.totals[duty], time.Duration(duties.PendingSince-1)*time.Second; isLastOwner && pendingMask&(1<<duty) != 0 {
+			if sum.documentCount++; sum.documentCount == 1 || since < sum.pendingSince {
+				sum.pendingSince = since
+			}
+		}
+	}
+	isDue := duties.RetryAt != retryAtRunning && (!hasOtherOwner || now >= duties.RetryAt) && b.selectUnblocked(pendingMask) != 0
+	if isDue {
+		duties.RetryAt, duties.AttemptCount = 0, min(duties.AttemptCount+1, maxDoublingCount)
+	}
+	return isDue
+}
+
+func (b *backlog) selectUnblocked(mask uint32) uint32 {
+	for duty, worker := range b.scheduler.workers {
+		if mask&(1<<duty) != 0 && worker.GetPolicy().IsBlocked {
+			mask &^= 1 << duty
+		}
+	}
+	return mask
+}
+
+// startAttempt needs an owner if the checkpoint may lack a change, or if a duty needs more than the checkpoint.
+func (b *backlog) startAttempt(key string) {
+	engine := b.scheduler.engine
+	state := engine.Catalog().FindState(key)
+	if state == nil {
+		return
+	}
+	pendingMask := b.selectUnblocked(b.selectEnabled(catalog.GetOpenDuties(key, state)))
+	// A revived group is in service once it has more than one voter.
+	isSettledGroup := !location.IsMoving(state.Record.Configuration) && len(state.Record.Configuration.Members) > 1
+	for duty, worker := range b.scheduler.workers {
+		if worker, needsNoOwner := worker.(CheckpointWorker); needsNoOwner && pendingMask == 1<<duty && isSettledGroup && !state.HasTail && engine.Find(key) == nil {
+			b.runOnCheckpoint(key, state, worker, pendingMask)
+			return
+		}
+	}
+	b.deferWake(key)
+}
+
+func (b *backlog) runOnCheckpoint(key string, state *wire.ReplicaState, worker CheckpointWorker, mask uint32) {
+	engine := b.scheduler.engine
+	historyID, checkpointIndex := location.GetHistoryID(state.Record.Configuration), state.CheckpointIndex
+	b.checkpointTaskCount++
+	engine.Catalog().FindDuties(key).RetryAt = retryAtRunning
+	worker.RunOnCheckpoint(key, state, func(outcome Outcome) {
+		defer b.endAttempt(&b.checkpointTaskCount)
+		current := engine.Catalog().FindState(key)
+		if current == nil {
+			return
+		}
+		engine.Catalog().FindDuties(key).RetryAt = 0
+		switch {
+		case current.CheckpointIndex != checkpointIndex || location.GetHistoryID(current.Record.Configuration) != historyID:
+		case outcome == OutcomeDone:
+			engine.SettleDuties(key, current, mask)
+		case outcome == OutcomeNeedsOwner && b.wakeCount < maxWakeCount:
+			b.deferWake(key)
 		}
 	})
 }
 
-// visitItem reports whether the replica may still have a pending duty.
-func (b *backlog) visitItem(visited *item) bool {
-	engine, now := b.scheduler.engine, b.scheduler.env.Clock.Now()
-	pendingMask := b.selectEnabled(engine.Catalog().FindOpenDuties(visited.key))
-	if visited.closedMask = 0; pendingMask == 0 {
-		return false
-	}
-	replica := engine.Find(visited.key)
-	if visited.owner == nil || replica != nil {
-		visited.owner = b.links.GetPeer(location.Owner(engine.Catalog().FindState(visited.key).Record))
-	}
-	isLastOwner := visited.owner.IsSelf()
-	hasOtherOwner := !isLastOwner && visited.owner.IsAvailable()
-	if replica != nil && (replica.IsOwner() || hasOtherOwner) {
-		visited.pendingSince, visited.followerSince = now, now
-		return true
-	}
-	if isLastOwner {
-		visited.closedMask = pendingMask
-	}
-	isDue := !hasOtherOwner || now >= visited.followerSince+followerDelay<<visited.doublingCount
-	if isDue && b.hasUnblockedDuty(pendingMask) && b.wakeCount < maxWakeCount {
-		visited.followerSince, visited.doublingCount = now, min(visited.doublingCount+1, maxDoublingCount)
-		b.wakeCount++
-		b.scheduler.env.Admission.Defer(admission.Background, wakeCost, func() { b.wakeGroup(visited.key, func() { b.wakeCount-- }) })
-	}
-	return true
-}
-
-func (b *backlog) hasUnblockedDuty(mask uint32) bool {
-	for duty, worker := range b.scheduler.workers {
-		if mask&(1<<duty) != 0 && !worker.GetPolicy().IsBlocked {
-			return true
-		}
-	}
-	return false
+func (b *backlog) deferWake(key string) {
+	b.wakeCount++
+	b.scheduler.env.Admission.Defer(admission.Background, wakeCost, func() { b.wakeGroup(key, func() { b.endAttempt(&b.wakeCount) }) })
 }
 
 // wakeGroup first looks for the marks in the replica's own log, which costs no message.
 func (b *backlog) wakeGroup(key string, done func()) {
 	engine := b.scheduler.engine
-	if b.selectEnabled(engine.Catalog().FindOpenDuties(key)) != 0 {
+	if duties := engine.Catalog().FindDuties(key); duties != nil && b.selectEnabled(duties.OpenMask) != 0 {
 		if replica := engine.Load(key); replica != nil {
 			replica.UpdateSettledDuties()
 		}
 	}
-	if state := engine.Catalog().FindState(key); b.hasUnblockedDuty(b.selectEnabled(catalog.GetOpenDuties(key, state))) {
+	if state := engine.Catalog().FindState(key); b.selectUnblocked(b.selectEnabled(catalog.GetOpenDuties(key, state))) != 0 {
 		engine.Wake(key, state, state.Record, func(*wire.Member) bool { return false }, done)
 	} else {
 		done()

@@ -11,7 +11,7 @@ import (
 
 const (
 	retryDelay = 2 * time.Second
-	// markSaveDelay is how long a mark waits for an entry to carry it, before it gets an entry of its own.
+	// markSaveDelay is how long a mark that truncates the log waits for an entry to carry it, before it gets one of its own.
 	markSaveDelay = 30 * time.Second
 	// maxUnarchivedBytes bounds what snapshots leave in the log of one document while the archive is down.
 	maxUnarchivedBytes = 512 << 20
@@ -48,7 +48,7 @@ type ownedDocument struct {
 	split     *document.Split
 	duties    [document.DutyCount]dutyState
 	timer     *host.Timer
-	// saveAt is when the marks get an entry of their own, or 0.
+	// saveAt is the time of the next Split.SaveMarks, or 0.
 	saveAt time.Duration
 	// isClosing is set from PrepareClose until a task ends with no other running.
 	isClosing bool
@@ -78,7 +78,7 @@ func (d *ownedDocument) stop() {
 	for duty := range d.duties {
 		state := &d.duties[duty]
 		if state.phase != phaseSettled && d.scheduler.isEnabled(wire.Duty(duty)) {
-			d.scheduler.backlog.addKey(d.replica.Key(), state.pendingSince)
+			d.scheduler.backlog.notePending(d.replica.Key(), state.pendingSince)
 		}
 		notifyWaiters(state.waiters, nil)
 	}
@@ -169,8 +169,10 @@ func (d *ownedDocument) finishTask(state *dutyState, mark *wire.DutyMark, starte
 			state.phase, state.pendingSince = phasePending, startedAt
 		}
 		d.split.AddMark(mark)
-		d.saveAt = now + markSaveDelay
-		d.timer.RunWithin(markSaveDelay)
+		if mark.Duty == wire.Duty_DUTY_ARCHIVE {
+			d.saveAt = now + markSaveDelay
+			d.timer.RunWithin(markSaveDelay)
+		}
 	}
 	if d.isClosing && !d.hasDutyIn(phaseRunning) {
 		d.isClosing = false

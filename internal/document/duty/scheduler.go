@@ -1,7 +1,7 @@
 // Package duty schedules the work that follows each change of a document: its upload to the archive and its entry in the change feed.
 //
-// The owner does that work, beside the path of an ack, and then commits a mark (document/marks.go). Every replica
-// compares its log with the marks, so a closed document with work left gets an owner again, even if its last one is lost.
+// The owner does that work, beside the path of an ack, and then passes a mark to the other replicas (document/marks.go). Each
+// compares its log with the marks, so the work that a closed document has left is done even if its last owner is lost.
 // Work may be done twice, and is never skipped.
 package duty
 
@@ -23,6 +23,25 @@ type Worker interface {
 	// document, or nil after a failure. Tasks of one document do not overlap, unless its ownership has ended in between.
 	Run(task Task, done func(*wire.DutyMark))
 }
+
+// CheckpointWorker is a Worker that needs only a replica's checkpoint, so it loads no closed document. Its marks have no content.
+type CheckpointWorker interface {
+	Worker
+	// RunOnCheckpoint does the work for the checkpoint in state, and calls done once. Several replicas may do that at once.
+	RunOnCheckpoint(key string, state *wire.ReplicaState, done func(Outcome))
+}
+
+// Outcome is the result of RunOnCheckpoint.
+type Outcome uint8
+
+const (
+	// OutcomeDone settles the duty.
+	OutcomeDone Outcome = iota
+	// OutcomeFailed is followed by another attempt.
+	OutcomeFailed
+	// OutcomeNeedsOwner says that the checkpoint is unusable, or is not of the registered history.
+	OutcomeNeedsOwner
+)
 
 // Policy says when a duty is due. It is also due when its document closes.
 type Policy struct {
@@ -84,7 +103,7 @@ func (s *Scheduler) ReviewPolicies() {
 	if s.enabledMask&^previousMask == 0 {
 		return
 	}
-	s.backlog.requestScan()
+	s.backlog.requestPass()
 	for _, replica := range s.engine.ListLoaded() {
 		s.HandleOwnershipStart(replica)
 	}
@@ -142,7 +161,7 @@ type Statistics struct {
 	MaxAge time.Duration
 }
 
-// GetStatistics takes time in proportion to the documents that are owned or pending.
+// GetStatistics takes time in proportion to the owned documents. It has the closed ones from the backlog's last pass.
 func (s *Scheduler) GetStatistics(duty wire.Duty) (statistics Statistics) {
 	if !s.isEnabled(duty) {
 		return statistics
@@ -156,10 +175,9 @@ func (s *Scheduler) GetStatistics(duty wire.Duty) (statistics Statistics) {
 			addDocument(state.pendingSince)
 		}
 	}
-	for _, item := range s.backlog.items {
-		if item.closedMask&(1<<duty) != 0 {
-			addDocument(item.pendingSince)
-		}
+	if closed := s.backlog.lastTotals[duty]; closed.documentCount > 0 {
+		addDocument(closed.pendingSince)
+		statistics.DocumentCount += closed.documentCount - 1
 	}
 	return statistics
 }

@@ -103,6 +103,8 @@ type ReplicaState struct {
 	// Bit n is set if Duty n had no work at the checkpoint, in settled_generation. A replica of an earlier release has none.
 	SettledDuties     uint32 `protobuf:"varint,340,opt,name=settled_duties,json=settledDuties,proto3" json:"settled_duties,omitempty"`
 	SettledGeneration uint64 `protobuf:"varint,341,opt,name=settled_generation,json=settledGeneration,proto3" json:"settled_generation,omitempty"`
+	// The encoded DutyMark of the archive, if no entry up to the checkpoint has carried it.
+	UnloggedMark []byte `protobuf:"bytes,420,opt,name=unlogged_mark,json=unloggedMark,proto3" json:"unlogged_mark,omitempty"`
 	// A copy of the state machine's value replication.SummaryName, or empty. It needs cluster version 5.
 	Summary       []byte `protobuf:"bytes,220,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -277,6 +279,13 @@ func (x *ReplicaState) GetSettledGeneration() uint64 {
 		return x.SettledGeneration
 	}
 	return 0
+}
+
+func (x *ReplicaState) GetUnloggedMark() []byte {
+	if x != nil {
+		return x.UnloggedMark
+	}
+	return nil
 }
 
 func (x *ReplicaState) GetSummary() []byte {
@@ -2063,7 +2072,7 @@ var File_bivane_disk_v1_disk_proto protoreflect.FileDescriptor
 
 const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\x92\x06\n" +
+	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\xb8\x06\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -2089,7 +2098,8 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"firstIndex\x12'\n" +
 	"\x0fcontrol_indexes\x18\x16 \x03(\x04R\x0econtrolIndexes\x12&\n" +
 	"\x0esettled_duties\x18\xd4\x02 \x01(\rR\rsettledDuties\x12.\n" +
-	"\x12settled_generation\x18\xd5\x02 \x01(\x04R\x11settledGeneration\x12\x19\n" +
+	"\x12settled_generation\x18\xd5\x02 \x01(\x04R\x11settledGeneration\x12$\n" +
+	"\runlogged_mark\x18\xa4\x03 \x01(\fR\funloggedMark\x12\x19\n" +
 	"\asummary\x18\xdc\x01 \x01(\fR\asummary\"Z\n" +
 	"\n" +
 	"ClosedTerm\x12\x17\n" +

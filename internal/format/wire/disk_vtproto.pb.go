@@ -56,6 +56,11 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 		copy(tmpContainer, rhs)
 		r.ControlIndexes = tmpContainer
 	}
+	if rhs := m.UnloggedMark; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnloggedMark = tmpBytes
+	}
 	if rhs := m.Summary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -708,6 +713,15 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnloggedMark) > 0 {
+		i -= len(m.UnloggedMark)
+		copy(dAtA[i:], m.UnloggedMark)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnloggedMark)))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.SettledGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledGeneration))
@@ -2753,6 +2767,10 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if m.SettledGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledGeneration))
 	}
+	l = len(m.UnloggedMark)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3980,6 +3998,40 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 420:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnloggedMark", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnloggedMark = append(m.UnloggedMark[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnloggedMark == nil {
+				m.UnloggedMark = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -511,6 +511,7 @@ type TransferHeader struct {
 	ControlIndexes    []uint64 `protobuf:"varint,10,rep,packed,name=control_indexes,json=controlIndexes,proto3" json:"control_indexes,omitempty"`
 	SettledDuties     uint32   `protobuf:"varint,12,opt,name=settled_duties,json=settledDuties,proto3" json:"settled_duties,omitempty"`
 	SettledGeneration uint64   `protobuf:"varint,13,opt,name=settled_generation,json=settledGeneration,proto3" json:"settled_generation,omitempty"`
+	UnloggedMark      []byte   `protobuf:"bytes,420,opt,name=unlogged_mark,json=unloggedMark,proto3" json:"unlogged_mark,omitempty"`
 	// As in RaftMessage.
 	IsBackground  bool `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -629,6 +630,13 @@ func (x *TransferHeader) GetSettledGeneration() uint64 {
 		return x.SettledGeneration
 	}
 	return 0
+}
+
+func (x *TransferHeader) GetUnloggedMark() []byte {
+	if x != nil {
+		return x.UnloggedMark
+	}
+	return nil
 }
 
 func (x *TransferHeader) GetIsBackground() bool {
@@ -933,7 +941,7 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x05Relay\x124\n" +
 	"\tfollowers\x18\x01 \x03(\v2\x16.bivane.wire.v1.MemberR\tfollowers\x12(\n" +
 	"\x10last_omitted_seq\x18\x02 \x01(\x04R\x0elastOmittedSeq\x12,\n" +
-	"\x12max_retained_bytes\x18\x03 \x01(\x04R\x10maxRetainedBytes\"\xed\x03\n" +
+	"\x12max_retained_bytes\x18\x03 \x01(\x04R\x10maxRetainedBytes\"\x93\x04\n" +
 	"\x0eTransferHeader\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
@@ -949,7 +957,8 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x0fcontrol_indexes\x18\n" +
 	" \x03(\x04R\x0econtrolIndexes\x12%\n" +
 	"\x0esettled_duties\x18\f \x01(\rR\rsettledDuties\x12-\n" +
-	"\x12settled_generation\x18\r \x01(\x04R\x11settledGeneration\x12#\n" +
+	"\x12settled_generation\x18\r \x01(\x04R\x11settledGeneration\x12$\n" +
+	"\runlogged_mark\x18\xa4\x03 \x01(\fR\funloggedMark\x12#\n" +
 	"\ris_background\x18\v \x01(\bR\fisBackground\"\xa6\x04\n" +
 	"\x05Chunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +

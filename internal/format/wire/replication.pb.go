@@ -44,6 +44,8 @@ const (
 	SignalKind_SIGNAL_KIND_CLOSED SignalKind = 220
 	// SIGNAL_KIND_CLOSED from an owner that keeps leading, because its idle document has subscribers.
 	SignalKind_SIGNAL_KIND_IDLE SignalKind = 221
+	// The sender, which need not lead, has settled duties of the closed document. It needs cluster version 5.
+	SignalKind_SIGNAL_KIND_SETTLED SignalKind = 420
 )
 
 // Enum value maps for SignalKind.
@@ -59,6 +61,7 @@ var (
 		16:  "SIGNAL_KIND_QUARANTINED",
 		220: "SIGNAL_KIND_CLOSED",
 		221: "SIGNAL_KIND_IDLE",
+		420: "SIGNAL_KIND_SETTLED",
 	}
 	SignalKind_value = map[string]int32{
 		"SIGNAL_KIND_UNSPECIFIED":  0,
@@ -71,6 +74,7 @@ var (
 		"SIGNAL_KIND_QUARANTINED":  16,
 		"SIGNAL_KIND_CLOSED":       220,
 		"SIGNAL_KIND_IDLE":         221,
+		"SIGNAL_KIND_SETTLED":      420,
 	}
 )
 
@@ -469,11 +473,15 @@ type Signal struct {
 	From    uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	To      uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
 	Term    uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	// The position of the sender's applied configuration, or in SIGNAL_KIND_CLOSED and SIGNAL_KIND_IDLE that of its last applied entry.
+	// The position of the sender's applied configuration, or in a notice (CLOSED, IDLE and SETTLED) that of its last applied entry.
 	Commit     uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
 	CommitTerm uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	// No client waits for the effect of the signal.
-	IsBackground  bool `protobuf:"varint,240,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	IsBackground bool `protobuf:"varint,240,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	// In a notice, these are as in ReplicaState, for the entries of history_id up to commit.
+	SettledDuties uint32 `protobuf:"varint,8,opt,name=settled_duties,json=settledDuties,proto3" json:"settled_duties,omitempty"`
+	HistoryId     uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	UnloggedMark  []byte `protobuf:"bytes,10,opt,name=unlogged_mark,json=unloggedMark,proto3" json:"unlogged_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +570,27 @@ func (x *Signal) GetIsBackground() bool {
 		return x.IsBackground
 	}
 	return false
+}
+
+func (x *Signal) GetSettledDuties() uint32 {
+	if x != nil {
+		return x.SettledDuties
+	}
+	return 0
+}
+
+func (x *Signal) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Signal) GetUnloggedMark() []byte {
+	if x != nil {
+		return x.UnloggedMark
+	}
+	return nil
 }
 
 // Removal tells a node that a committed configuration excludes its replica, or that the home shard
@@ -1443,7 +1472,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\xdd\x01 \x01(\x04R\tlastIndex\x12$\n" +
 	"\rapplied_index\x18\xde\x01 \x01(\x04R\fappliedIndex\x12$\n" +
-	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\"\xea\x01\n" +
+	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\"\xd5\x02\n" +
 	"\x06Signal\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.SignalKindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x12\n" +
@@ -1453,7 +1482,12 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x1f\n" +
 	"\vcommit_term\x18\a \x01(\x04R\n" +
 	"commitTerm\x12$\n" +
-	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\"^\n" +
+	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\x12%\n" +
+	"\x0esettled_duties\x18\b \x01(\rR\rsettledDuties\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\t \x01(\x06R\thistoryId\x12#\n" +
+	"\runlogged_mark\x18\n" +
+	" \x01(\fR\funloggedMark\"^\n" +
 	"\aRemoval\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
 	"\rdiscards_copy\x18\x02 \x01(\bR\fdiscardsCopy\"l\n" +
@@ -1522,7 +1556,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"shardIndex\"|\n" +
 	"\vReportBatch\x120\n" +
 	"\areports\x18\x01 \x03(\v2\x16.bivane.wire.v1.ReportR\areports\x12;\n" +
-	"\amatches\x18\xc8\x01 \x03(\x0e2 .bivane.wire.v1.FingerprintMatchR\amatches*\x97\x02\n" +
+	"\amatches\x18\xc8\x01 \x03(\x0e2 .bivane.wire.v1.FingerprintMatchR\amatches*\xb1\x02\n" +
 	"\n" +
 	"SignalKind\x12\x1b\n" +
 	"\x17SIGNAL_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -1534,7 +1568,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x14SIGNAL_KIND_DRAINING\x10\x06\x12\x1b\n" +
 	"\x17SIGNAL_KIND_QUARANTINED\x10\x10\x12\x17\n" +
 	"\x12SIGNAL_KIND_CLOSED\x10\xdc\x01\x12\x15\n" +
-	"\x10SIGNAL_KIND_IDLE\x10\xdd\x01*`\n" +
+	"\x10SIGNAL_KIND_IDLE\x10\xdd\x01\x12\x18\n" +
+	"\x13SIGNAL_KIND_SETTLED\x10\xa4\x03*`\n" +
 	"\rReplicaStatus\x12\x1a\n" +
 	"\x16REPLICA_STATUS_PRESENT\x10\x00\x12\x1a\n" +
 	"\x16REPLICA_STATUS_REMOVED\x10\x01\x12\x17\n" +

@@ -97,6 +97,13 @@ func (m *Signal) CloneVT() *Signal {
 	r.Commit = m.Commit
 	r.CommitTerm = m.CommitTerm
 	r.IsBackground = m.IsBackground
+	r.SettledDuties = m.SettledDuties
+	r.HistoryId = m.HistoryId
+	if rhs := m.UnloggedMark; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnloggedMark = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -675,6 +682,24 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.UnloggedMark) > 0 {
+		i -= len(m.UnloggedMark)
+		copy(dAtA[i:], m.UnloggedMark)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnloggedMark)))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.SettledDuties != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledDuties))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.CommitTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
@@ -1631,6 +1656,16 @@ func (m *Signal) SizeVT() (n int) {
 	}
 	if m.CommitTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
+	}
+	if m.SettledDuties != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettledDuties))
+	}
+	if m.HistoryId != 0 {
+		n += 9
+	}
+	l = len(m.UnloggedMark)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsBackground {
 		n += 3
@@ -2629,6 +2664,69 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledDuties", wireType)
+			}
+			m.SettledDuties = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledDuties |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnloggedMark", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnloggedMark = append(m.UnloggedMark[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnloggedMark == nil {
+				m.UnloggedMark = []byte{}
+			}
+			iNdEx = postIndex
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)

@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -140,4 +141,35 @@ func TestEditTimesNeverFall(t *testing.T) {
 	require.Positive(t, edits[0].TimeMs)
 	require.Greater(t, edits[1].TimeMs, edits[0].TimeMs)
 	require.Equal(t, edits[1].TimeMs, edits[2].TimeMs)
+}
+
+func TestDutyProgressNeedsNoLogEntryAndOutlivesTheOwner(t *testing.T) {
+	c, log := newDutyCluster(t, duty.Policy{Interval: time.Hour})
+	c.appendEdits(0, 1, "a")
+	owner, key := c.findLastOwner(), location.DocumentKey(documentID)
+	_, editIndex := getFabric(owner).Engine().Find(key).AppliedRange()
+	c.RunFor(40 * time.Second)
+	for _, node := range c.listHolders() {
+		require.Equal(t, editIndex, getFabric(node).Engine().Catalog().FindState(key).CheckpointIndex, "node %s", node)
+	}
+	owner.Crash()
+	require.Len(t, c.submitRead(5, 0).Page.Edits, 1)
+	c.RunFor(time.Minute)
+	require.Equal(t, []uint64{1}, log.seqs)
+	c.appendEdits(5, 2, "b")
+	c.RunFor(40 * time.Second)
+	require.Equal(t, []uint64{1, 2}, log.seqs)
+}
+
+func TestFollowerThatMissesTheNoticeLearnsOfTheDutyLater(t *testing.T) {
+	c, log := newDutyCluster(t, duty.Policy{Interval: time.Hour})
+	c.appendEdits(0, 1, "a")
+	c.RunFor(18 * time.Second)
+	holders := slices.DeleteFunc(c.listHolders(), func(node *world.Node) bool { return node == c.findLastOwner() })
+	holders[0].Crash()
+	c.RunFor(4 * time.Second)
+	holders[0].Start()
+	c.RunFor(2 * time.Minute)
+	c.requireClosedForGood()
+	require.Equal(t, []uint64{1}, log.seqs)
 }

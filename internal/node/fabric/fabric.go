@@ -183,7 +183,7 @@ func New(env *host.Environment, config Config) *Fabric {
 		Env: env, Links: f.links, Router: f.router, Directory: f.directory, ShardIndexes: config.InitialShards, CheckShard: f.maintenance.CheckListing,
 	}
 	f.querier, f.summaries = listing.NewQuerier(forListing), listing.NewServer(forListing)
-	f.duties.SetWorker(wire.Duty_DUTY_FEED, listing.NewPublisher(forListing))
+	f.duties.SetWorker(wire.Duty_DUTY_FEED, listing.NewPublisher(forListing, f.engine))
 	f.archive = archive.New(archive.Dependencies{
 		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Engine: f.engine, Duties: f.duties, Service: f.sessions,
 		ReadHomeShard: f.directory.ReadHomeShard,
