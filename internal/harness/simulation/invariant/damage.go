@@ -1,6 +1,7 @@
 package invariant
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/disk"
@@ -63,12 +64,14 @@ func (b *bootHistory) mayLackSyncedKeys(key string) bool {
 func (b *bootHistory) noteQuarantine(storeKey []byte, state *wire.ReplicaState) {
 	m, key := b.monitor, string(storeKey[len(disk.TableQuarantined.NumericKey(0)):])
 	history, held := m.nodes[b.env.Self.Name], b.replicas[getReplicaName(state)]
-	// A node also quarantines a registered replica that it does not hold, if its catalog entry or its forwarding pointer was damaged.
+	// A node also quarantines a registered replica that it does not hold, if its catalog entry, its dormant record or its forwarding pointer was damaged.
 	lacksPointer := slices.ContainsFunc(history.damagedRanges, disk.NewPointRange(disk.TableForwarding.Key(key)).Overlaps)
-	if held == nil && (lacksPointer || history.mayLackSyncedKeys(key, nil)) {
+	dormantKey := binary.BigEndian.AppendUint64(disk.TableDormant.Key(key), state.Record.Configuration.GroupId)
+	lacksDormant := slices.ContainsFunc(history.damagedRanges, disk.NewPointRange(dormantKey).Overlaps)
+	if held == nil && (lacksPointer || lacksDormant || history.mayLackSyncedKeys(key, nil)) {
 		return
 	}
-	if !slices.ContainsFunc(history.damagedRanges, getStorageRange(state).Overlaps) {
+	if held == nil || !slices.ContainsFunc(history.damagedRanges, getStorageRange(state).Overlaps) {
 		m.reportf("healthy replica quarantined", "%s quarantined replica %d of %s", b.node, state.ReplicaId, key)
 		return
 	}
