@@ -43,6 +43,8 @@ type SessionOptions struct {
 	OnConflict func(PendingEdit, error)
 	// OnPresence receives changes to the presence of the document's other sessions.
 	OnPresence func([]*Presence)
+	// OnBroadcast receives what the document's other sessions pass to Broadcast and BroadcastText.
+	OnBroadcast func(*Broadcast)
 	// OnRetry reports a failure that the library is retrying, for display or logs.
 	OnRetry func(error)
 	// OnError reports the terminal error that has ended the session. Checkpoint has what is unsaved.

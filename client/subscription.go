@@ -18,6 +18,8 @@ func (s *Session) handleMessage(message *protocol.ServerMessage) {
 		s.handlePage(body.Page)
 	case *protocol.ServerMessage_Presence:
 		s.handlePresence(body.Presence.Changes)
+	case *protocol.ServerMessage_Broadcast:
+		s.handleBroadcast(body.Broadcast)
 	case *protocol.ServerMessage_Opened:
 		s.handleOpened(body.Opened)
 	case *protocol.ServerMessage_RouteToken:

@@ -16,6 +16,8 @@ type (
 	Snapshot = protocol.Snapshot
 	// Presence is the ephemeral state of another client, or its removal.
 	Presence = protocol.Presence
+	// Broadcast is a message of another session, which is not stored.
+	Broadcast = protocol.Broadcast
 	// Location says where a document is.
 	Location = protocol.Location
 	// Error is a refusal with one of the protocol package's Code constants.

@@ -191,6 +191,7 @@ type ClientMessage struct {
 	//	*ClientMessage_SetHidden
 	//	*ClientMessage_Standby
 	//	*ClientMessage_PrimarySilenceMs
+	//	*ClientMessage_Broadcast
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -339,6 +340,15 @@ func (x *ClientMessage) GetPrimarySilenceMs() uint32 {
 	return 0
 }
 
+func (x *ClientMessage) GetBroadcast() *Broadcast {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_Broadcast); ok {
+			return x.Broadcast
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -390,6 +400,11 @@ type ClientMessage_PrimarySilenceMs struct {
 	PrimarySilenceMs uint32 `protobuf:"varint,321,opt,name=primary_silence_ms,json=primarySilenceMs,proto3,oneof"`
 }
 
+type ClientMessage_Broadcast struct {
+	// Requires Hello.has_broadcast.
+	Broadcast *Broadcast `protobuf:"bytes,540,opt,name=broadcast,proto3,oneof"`
+}
+
 func (*ClientMessage_Open) isClientMessage_Body() {}
 
 func (*ClientMessage_Append) isClientMessage_Body() {}
@@ -411,6 +426,8 @@ func (*ClientMessage_SetHidden) isClientMessage_Body() {}
 func (*ClientMessage_Standby) isClientMessage_Body() {}
 
 func (*ClientMessage_PrimarySilenceMs) isClientMessage_Body() {}
+
+func (*ClientMessage_Broadcast) isClientMessage_Body() {}
 
 // ServerMessage is one event.
 type ServerMessage struct {
@@ -435,6 +452,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Busy
 	//	*ServerMessage_AvoidSiteMs
 	//	*ServerMessage_StandbyWarning
+	//	*ServerMessage_Broadcast
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -628,6 +646,15 @@ func (x *ServerMessage) GetStandbyWarning() StandbyWarning {
 	return StandbyWarning_STANDBY_WARNING_UNSPECIFIED
 }
 
+func (x *ServerMessage) GetBroadcast() *Broadcast {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Broadcast); ok {
+			return x.Broadcast
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -709,6 +736,10 @@ type ServerMessage_StandbyWarning struct {
 	StandbyWarning StandbyWarning `protobuf:"varint,320,opt,name=standby_warning,json=standbyWarning,proto3,enum=bivane.client.v1.StandbyWarning,oneof"`
 }
 
+type ServerMessage_Broadcast struct {
+	Broadcast *Broadcast `protobuf:"bytes,540,opt,name=broadcast,proto3,oneof"`
+}
+
 func (*ServerMessage_Hello) isServerMessage_Body() {}
 
 func (*ServerMessage_Opened) isServerMessage_Body() {}
@@ -741,6 +772,8 @@ func (*ServerMessage_AvoidSiteMs) isServerMessage_Body() {}
 
 func (*ServerMessage_StandbyWarning) isServerMessage_Body() {}
 
+func (*ServerMessage_Broadcast) isServerMessage_Body() {}
+
 // Hello is the first message from a node that can serve. Any other node sends go_away instead, so a
 // client that races several nodes takes the first Hello.
 type Hello struct {
@@ -762,8 +795,10 @@ type Hello struct {
 	IsSlow *bool `protobuf:"varint,260,opt,name=is_slow,json=isSlow,proto3,oneof" json:"is_slow,omitempty"`
 	// Present if the node knows Standby, and true if it has the capacity for one.
 	AcceptsStandby *bool `protobuf:"varint,320,opt,name=accepts_standby,json=acceptsStandby,proto3,oneof" json:"accepts_standby,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node takes Broadcast.
+	HasBroadcast  *bool `protobuf:"varint,540,opt,name=has_broadcast,json=hasBroadcast,proto3,oneof" json:"has_broadcast,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -862,6 +897,13 @@ func (x *Hello) GetIsSlow() bool {
 func (x *Hello) GetAcceptsStandby() bool {
 	if x != nil && x.AcceptsStandby != nil {
 		return *x.AcceptsStandby
+	}
+	return false
+}
+
+func (x *Hello) GetHasBroadcast() bool {
+	if x != nil && x.HasBroadcast != nil {
+		return *x.HasBroadcast
 	}
 	return false
 }
@@ -2243,6 +2285,78 @@ func (x *Presence) GetSubject() string {
 	return ""
 }
 
+// Broadcast is a message for the document's other sessions. It has no answer and is never stored. Each session that
+// is connected receives it at most once. One above 64 KiB is answered with presence_refused.
+type Broadcast struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node sets client_id and subject to those of the sender.
+	ClientId string `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	Subject  string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Data     []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The data is a string in UTF-8.
+	IsText        bool `protobuf:"varint,4,opt,name=is_text,json=isText,proto3" json:"is_text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Broadcast) Reset() {
+	*x = Broadcast{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Broadcast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Broadcast) ProtoMessage() {}
+
+func (x *Broadcast) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
+func (*Broadcast) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Broadcast) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *Broadcast) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Broadcast) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Broadcast) GetIsText() bool {
+	if x != nil {
+		return x.IsText
+	}
+	return false
+}
+
 // TokenExpiring asks for a RefreshToken. It is sent 30 s before the session's token expires, or
 // halfway there if that is later.
 type TokenExpiring struct {
@@ -2253,7 +2367,7 @@ type TokenExpiring struct {
 
 func (x *TokenExpiring) Reset() {
 	*x = TokenExpiring{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2379,7 @@ func (x *TokenExpiring) String() string {
 func (*TokenExpiring) ProtoMessage() {}
 
 func (x *TokenExpiring) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2392,7 @@ func (x *TokenExpiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenExpiring.ProtoReflect.Descriptor instead.
 func (*TokenExpiring) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{23}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{24}
 }
 
 // RefreshToken replaces the session's token. It has no answer; a refused token closes the session,
@@ -2292,7 +2406,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2418,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2431,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{24}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -2336,7 +2450,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2462,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2475,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{25}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
 }
 
 // Request is one operation outside a session. It gets one Response, and is safe to repeat.
@@ -2389,7 +2503,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2515,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2528,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Request) GetDocumentId() string {
@@ -2630,7 +2744,7 @@ type ListDocuments struct {
 
 func (x *ListDocuments) Reset() {
 	*x = ListDocuments{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2756,7 @@ func (x *ListDocuments) String() string {
 func (*ListDocuments) ProtoMessage() {}
 
 func (x *ListDocuments) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2769,7 @@ func (x *ListDocuments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDocuments.ProtoReflect.Descriptor instead.
 func (*ListDocuments) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListDocuments) GetAfter() string {
@@ -2683,7 +2797,7 @@ type DocumentList struct {
 
 func (x *DocumentList) Reset() {
 	*x = DocumentList{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2809,7 @@ func (x *DocumentList) String() string {
 func (*DocumentList) ProtoMessage() {}
 
 func (x *DocumentList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2822,7 @@ func (x *DocumentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentList.ProtoReflect.Descriptor instead.
 func (*DocumentList) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DocumentList) GetDocuments() []*ListedDocument {
@@ -2739,7 +2853,7 @@ type ListedDocument struct {
 
 func (x *ListedDocument) Reset() {
 	*x = ListedDocument{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2865,7 @@ func (x *ListedDocument) String() string {
 func (*ListedDocument) ProtoMessage() {}
 
 func (x *ListedDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2878,7 @@ func (x *ListedDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedDocument.ProtoReflect.Descriptor instead.
 func (*ListedDocument) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListedDocument) GetId() string {
@@ -2806,7 +2920,7 @@ type ReadChanges struct {
 
 func (x *ReadChanges) Reset() {
 	*x = ReadChanges{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2932,7 @@ func (x *ReadChanges) String() string {
 func (*ReadChanges) ProtoMessage() {}
 
 func (x *ReadChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2945,7 @@ func (x *ReadChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChanges.ProtoReflect.Descriptor instead.
 func (*ReadChanges) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadChanges) GetCursor() string {
@@ -2854,7 +2968,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2980,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2993,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -2916,7 +3030,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3042,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3055,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Change) GetId() string {
@@ -2991,7 +3105,7 @@ type StoreYjsUpdate struct {
 
 func (x *StoreYjsUpdate) Reset() {
 	*x = StoreYjsUpdate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3117,7 @@ func (x *StoreYjsUpdate) String() string {
 func (*StoreYjsUpdate) ProtoMessage() {}
 
 func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3130,7 @@ func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreYjsUpdate.ProtoReflect.Descriptor instead.
 func (*StoreYjsUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoreYjsUpdate) GetHistoryId() uint64 {
@@ -3056,7 +3170,7 @@ type CompactYjsDocument struct {
 
 func (x *CompactYjsDocument) Reset() {
 	*x = CompactYjsDocument{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3182,7 @@ func (x *CompactYjsDocument) String() string {
 func (*CompactYjsDocument) ProtoMessage() {}
 
 func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3195,7 @@ func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactYjsDocument.ProtoReflect.Descriptor instead.
 func (*CompactYjsDocument) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
 }
 
 // Read is a linearizable read of one page.
@@ -3105,7 +3219,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3231,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3244,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -3188,7 +3302,7 @@ type ListVersions struct {
 
 func (x *ListVersions) Reset() {
 	*x = ListVersions{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3314,7 @@ func (x *ListVersions) String() string {
 func (*ListVersions) ProtoMessage() {}
 
 func (x *ListVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3327,7 @@ func (x *ListVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
 func (*ListVersions) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListVersions) GetBefore() uint64 {
@@ -3241,7 +3355,7 @@ type VersionPage struct {
 
 func (x *VersionPage) Reset() {
 	*x = VersionPage{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3367,7 @@ func (x *VersionPage) String() string {
 func (*VersionPage) ProtoMessage() {}
 
 func (x *VersionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3380,7 @@ func (x *VersionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
 func (*VersionPage) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VersionPage) GetVersions() []*Version {
@@ -3297,7 +3411,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3423,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3436,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Version) GetSeq() uint64 {
@@ -3359,7 +3473,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3485,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3498,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Copy) GetSourceId() string {
@@ -3422,7 +3536,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3548,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3561,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Create) GetGeneratesId() bool {
@@ -3473,7 +3587,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3599,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3612,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
 }
 
 // Move moves the document to a site.
@@ -3512,7 +3626,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3638,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3651,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Move) GetSite() string {
@@ -3567,7 +3681,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3693,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3706,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Fence) GetCount() uint64 {
@@ -3618,7 +3732,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3630,7 +3744,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3643,7 +3757,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
 }
 
 // Response answers a Request.
@@ -3672,7 +3786,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3798,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3811,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Response) GetError() *Error {
@@ -3798,7 +3912,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +3924,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +3937,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Location) GetOwner() string {
@@ -3896,7 +4010,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3908,7 +4022,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3921,7 +4035,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{47}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Replica) GetSite() string {
@@ -3965,7 +4079,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4091,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4104,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{48}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Ping) GetNonce() uint32 {
@@ -4014,7 +4128,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4140,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4153,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{49}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Pong) GetNonce() uint32 {
@@ -4075,7 +4189,7 @@ type Busy struct {
 
 func (x *Busy) Reset() {
 	*x = Busy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4201,7 @@ func (x *Busy) String() string {
 func (*Busy) ProtoMessage() {}
 
 func (x *Busy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4214,7 @@ func (x *Busy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busy.ProtoReflect.Descriptor instead.
 func (*Busy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{50}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Busy) GetDurationMs() uint32 {
@@ -4136,7 +4250,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4148,7 +4262,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4161,7 +4275,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{51}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Error) GetCode() string {
@@ -4214,7 +4328,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\vClientFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ClientMessageR\bmessages\"J\n" +
 	"\vServerFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ServerMessageR\bmessages\"\xd5\x04\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.bivane.client.v1.ServerMessageR\bmessages\"\x93\x05\n" +
 	"\rClientMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x04open\x18\x02 \x01(\v2\x16.bivane.client.v1.OpenH\x00R\x04open\x122\n" +
@@ -4229,8 +4343,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"set_hidden\x18\x0f \x01(\bH\x00R\tsetHidden\x126\n" +
 	"\astandby\x18\xc0\x02 \x01(\v2\x19.bivane.client.v1.StandbyH\x00R\astandby\x12/\n" +
-	"\x12primary_silence_ms\x18\xc1\x02 \x01(\rH\x00R\x10primarySilenceMsB\x06\n" +
-	"\x04body\"\x9b\a\n" +
+	"\x12primary_silence_ms\x18\xc1\x02 \x01(\rH\x00R\x10primarySilenceMs\x12<\n" +
+	"\tbroadcast\x18\x9c\x04 \x01(\v2\x1b.bivane.client.v1.BroadcastH\x00R\tbroadcastB\x06\n" +
+	"\x04body\"\xd9\a\n" +
 	"\rServerMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12/\n" +
 	"\x05hello\x18\x02 \x01(\v2\x17.bivane.client.v1.HelloH\x00R\x05hello\x122\n" +
@@ -4250,8 +4365,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x10presence_refused\x18\x0e \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x0fpresenceRefused\x12,\n" +
 	"\x04busy\x18\x0f \x01(\v2\x16.bivane.client.v1.BusyH\x00R\x04busy\x12$\n" +
 	"\ravoid_site_ms\x18\x10 \x01(\rH\x00R\vavoidSiteMs\x12L\n" +
-	"\x0fstandby_warning\x18\xc0\x02 \x01(\x0e2 .bivane.client.v1.StandbyWarningH\x00R\x0estandbyWarningB\x06\n" +
-	"\x04body\"\xe8\x03\n" +
+	"\x0fstandby_warning\x18\xc0\x02 \x01(\x0e2 .bivane.client.v1.StandbyWarningH\x00R\x0estandbyWarning\x12<\n" +
+	"\tbroadcast\x18\x9c\x04 \x01(\v2\x1b.bivane.client.v1.BroadcastH\x00R\tbroadcastB\x06\n" +
+	"\x04body\"\xa5\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12,\n" +
@@ -4265,14 +4381,16 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\fhas_yjs_sync\x18\r \x01(\bH\x03R\n" +
 	"hasYjsSync\x88\x01\x01\x12\x1d\n" +
 	"\ais_slow\x18\x84\x02 \x01(\bH\x04R\x06isSlow\x88\x01\x01\x12-\n" +
-	"\x0faccepts_standby\x18\xc0\x02 \x01(\bH\x05R\x0eacceptsStandby\x88\x01\x01B\v\n" +
+	"\x0faccepts_standby\x18\xc0\x02 \x01(\bH\x05R\x0eacceptsStandby\x88\x01\x01\x12)\n" +
+	"\rhas_broadcast\x18\x9c\x04 \x01(\bH\x06R\fhasBroadcast\x88\x01\x01B\v\n" +
 	"\t_site_mapB\r\n" +
 	"\v_network_idB\x18\n" +
 	"\x16_has_provisional_sitesB\x0f\n" +
 	"\r_has_yjs_syncB\n" +
 	"\n" +
 	"\b_is_slowB\x12\n" +
-	"\x10_accepts_standby\"1\n" +
+	"\x10_accepts_standbyB\x10\n" +
+	"\x0e_has_broadcast\"1\n" +
 	"\aStandby\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\"\xf1\x01\n" +
@@ -4397,7 +4515,12 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x18\n" +
-	"\asubject\x18\x04 \x01(\tR\asubject\"\x0f\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\"o\n" +
+	"\tBroadcast\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_text\x18\x04 \x01(\bR\x06isText\"\x0f\n" +
 	"\rTokenExpiring\"$\n" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\a\n" +
@@ -4561,7 +4684,7 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_client_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_bivane_client_v1_client_proto_goTypes = []any{
 	(StandbyWarning)(0),        // 0: bivane.client.v1.StandbyWarning
 	(*ClientFrame)(nil),        // 1: bivane.client.v1.ClientFrame
@@ -4587,35 +4710,36 @@ var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*SetPresence)(nil),        // 21: bivane.client.v1.SetPresence
 	(*PresenceChanges)(nil),    // 22: bivane.client.v1.PresenceChanges
 	(*Presence)(nil),           // 23: bivane.client.v1.Presence
-	(*TokenExpiring)(nil),      // 24: bivane.client.v1.TokenExpiring
-	(*RefreshToken)(nil),       // 25: bivane.client.v1.RefreshToken
-	(*Close)(nil),              // 26: bivane.client.v1.Close
-	(*Request)(nil),            // 27: bivane.client.v1.Request
-	(*ListDocuments)(nil),      // 28: bivane.client.v1.ListDocuments
-	(*DocumentList)(nil),       // 29: bivane.client.v1.DocumentList
-	(*ListedDocument)(nil),     // 30: bivane.client.v1.ListedDocument
-	(*ReadChanges)(nil),        // 31: bivane.client.v1.ReadChanges
-	(*ChangePage)(nil),         // 32: bivane.client.v1.ChangePage
-	(*Change)(nil),             // 33: bivane.client.v1.Change
-	(*StoreYjsUpdate)(nil),     // 34: bivane.client.v1.StoreYjsUpdate
-	(*CompactYjsDocument)(nil), // 35: bivane.client.v1.CompactYjsDocument
-	(*Read)(nil),               // 36: bivane.client.v1.Read
-	(*ListVersions)(nil),       // 37: bivane.client.v1.ListVersions
-	(*VersionPage)(nil),        // 38: bivane.client.v1.VersionPage
-	(*Version)(nil),            // 39: bivane.client.v1.Version
-	(*Copy)(nil),               // 40: bivane.client.v1.Copy
-	(*Create)(nil),             // 41: bivane.client.v1.Create
-	(*Locate)(nil),             // 42: bivane.client.v1.Locate
-	(*Move)(nil),               // 43: bivane.client.v1.Move
-	(*Fence)(nil),              // 44: bivane.client.v1.Fence
-	(*Delete)(nil),             // 45: bivane.client.v1.Delete
-	(*Response)(nil),           // 46: bivane.client.v1.Response
-	(*Location)(nil),           // 47: bivane.client.v1.Location
-	(*Replica)(nil),            // 48: bivane.client.v1.Replica
-	(*Ping)(nil),               // 49: bivane.client.v1.Ping
-	(*Pong)(nil),               // 50: bivane.client.v1.Pong
-	(*Busy)(nil),               // 51: bivane.client.v1.Busy
-	(*Error)(nil),              // 52: bivane.client.v1.Error
+	(*Broadcast)(nil),          // 24: bivane.client.v1.Broadcast
+	(*TokenExpiring)(nil),      // 25: bivane.client.v1.TokenExpiring
+	(*RefreshToken)(nil),       // 26: bivane.client.v1.RefreshToken
+	(*Close)(nil),              // 27: bivane.client.v1.Close
+	(*Request)(nil),            // 28: bivane.client.v1.Request
+	(*ListDocuments)(nil),      // 29: bivane.client.v1.ListDocuments
+	(*DocumentList)(nil),       // 30: bivane.client.v1.DocumentList
+	(*ListedDocument)(nil),     // 31: bivane.client.v1.ListedDocument
+	(*ReadChanges)(nil),        // 32: bivane.client.v1.ReadChanges
+	(*ChangePage)(nil),         // 33: bivane.client.v1.ChangePage
+	(*Change)(nil),             // 34: bivane.client.v1.Change
+	(*StoreYjsUpdate)(nil),     // 35: bivane.client.v1.StoreYjsUpdate
+	(*CompactYjsDocument)(nil), // 36: bivane.client.v1.CompactYjsDocument
+	(*Read)(nil),               // 37: bivane.client.v1.Read
+	(*ListVersions)(nil),       // 38: bivane.client.v1.ListVersions
+	(*VersionPage)(nil),        // 39: bivane.client.v1.VersionPage
+	(*Version)(nil),            // 40: bivane.client.v1.Version
+	(*Copy)(nil),               // 41: bivane.client.v1.Copy
+	(*Create)(nil),             // 42: bivane.client.v1.Create
+	(*Locate)(nil),             // 43: bivane.client.v1.Locate
+	(*Move)(nil),               // 44: bivane.client.v1.Move
+	(*Fence)(nil),              // 45: bivane.client.v1.Fence
+	(*Delete)(nil),             // 46: bivane.client.v1.Delete
+	(*Response)(nil),           // 47: bivane.client.v1.Response
+	(*Location)(nil),           // 48: bivane.client.v1.Location
+	(*Replica)(nil),            // 49: bivane.client.v1.Replica
+	(*Ping)(nil),               // 50: bivane.client.v1.Ping
+	(*Pong)(nil),               // 51: bivane.client.v1.Pong
+	(*Busy)(nil),               // 52: bivane.client.v1.Busy
+	(*Error)(nil),              // 53: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	3,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
@@ -4623,65 +4747,67 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	11, // 2: bivane.client.v1.ClientMessage.open:type_name -> bivane.client.v1.Open
 	14, // 3: bivane.client.v1.ClientMessage.append:type_name -> bivane.client.v1.Append
 	21, // 4: bivane.client.v1.ClientMessage.set_presence:type_name -> bivane.client.v1.SetPresence
-	25, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
-	26, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
-	27, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
-	49, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
+	26, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
+	27, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
+	28, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
+	50, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
 	6,  // 9: bivane.client.v1.ClientMessage.standby:type_name -> bivane.client.v1.Standby
-	5,  // 10: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
-	12, // 11: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
-	15, // 12: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
-	18, // 13: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
-	22, // 14: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	52, // 15: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	52, // 16: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
-	24, // 17: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
-	46, // 18: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
-	50, // 19: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	52, // 20: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	52, // 21: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
-	51, // 22: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
-	0,  // 23: bivane.client.v1.ServerMessage.standby_warning:type_name -> bivane.client.v1.StandbyWarning
-	7,  // 24: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
-	10, // 25: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
-	9,  // 26: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
-	7,  // 27: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
-	13, // 28: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
-	16, // 29: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	52, // 30: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
-	13, // 31: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
-	17, // 32: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
-	19, // 33: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
-	20, // 34: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
-	23, // 35: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
-	36, // 36: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
-	41, // 37: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
-	42, // 38: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
-	43, // 39: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	45, // 40: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
-	34, // 41: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
-	35, // 42: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
-	28, // 43: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
-	31, // 44: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
-	37, // 45: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
-	40, // 46: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
-	30, // 47: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
-	33, // 48: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
-	39, // 49: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
-	44, // 50: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
-	52, // 51: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	13, // 52: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	18, // 53: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	47, // 54: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	29, // 55: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
-	32, // 56: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
-	38, // 57: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
-	48, // 58: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	24, // 10: bivane.client.v1.ClientMessage.broadcast:type_name -> bivane.client.v1.Broadcast
+	5,  // 11: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
+	12, // 12: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
+	15, // 13: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
+	18, // 14: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
+	22, // 15: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
+	53, // 16: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	53, // 17: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	25, // 18: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
+	47, // 19: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
+	51, // 20: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
+	53, // 21: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	53, // 22: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	52, // 23: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
+	0,  // 24: bivane.client.v1.ServerMessage.standby_warning:type_name -> bivane.client.v1.StandbyWarning
+	24, // 25: bivane.client.v1.ServerMessage.broadcast:type_name -> bivane.client.v1.Broadcast
+	7,  // 26: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
+	10, // 27: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
+	9,  // 28: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
+	7,  // 29: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
+	13, // 30: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
+	16, // 31: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
+	53, // 32: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	13, // 33: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
+	17, // 34: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
+	19, // 35: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
+	20, // 36: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
+	23, // 37: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
+	37, // 38: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
+	42, // 39: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
+	43, // 40: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
+	44, // 41: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
+	46, // 42: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	35, // 43: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
+	36, // 44: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
+	29, // 45: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
+	32, // 46: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
+	38, // 47: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
+	41, // 48: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
+	31, // 49: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
+	34, // 50: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
+	40, // 51: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
+	45, // 52: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	53, // 53: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	13, // 54: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	18, // 55: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	48, // 56: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	30, // 57: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
+	33, // 58: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
+	39, // 59: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
+	49, // 60: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -4701,6 +4827,7 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ClientMessage_SetHidden)(nil),
 		(*ClientMessage_Standby)(nil),
 		(*ClientMessage_PrimarySilenceMs)(nil),
+		(*ClientMessage_Broadcast)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Hello)(nil),
@@ -4719,13 +4846,14 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ServerMessage_Busy)(nil),
 		(*ServerMessage_AvoidSiteMs)(nil),
 		(*ServerMessage_StandbyWarning)(nil),
+		(*ServerMessage_Broadcast)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[4].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[6].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[10].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[13].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[17].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[26].OneofWrappers = []any{
+	file_bivane_client_v1_client_proto_msgTypes[27].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Create)(nil),
 		(*Request_Locate)(nil),
@@ -4738,20 +4866,20 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_ListVersions)(nil),
 		(*Request_Copy)(nil),
 	}
-	file_bivane_client_v1_client_proto_msgTypes[33].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[35].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[39].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[34].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[36].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[40].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[42].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[45].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[41].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[43].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[46].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

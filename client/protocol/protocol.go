@@ -20,6 +20,7 @@ const (
 	MaxMessageBytes        = MaxEditBytes + 4<<10
 	MaxDocumentBytes       = 128 << 20
 	MaxPresenceBytes       = 16 << 10
+	MaxBroadcastBytes      = 64 << 10
 	MaxTokenBytes          = 8 << 10
 	MaxUnacknowledgedEdits = 256
 	MaxListedDocuments     = 1000
@@ -191,3 +192,11 @@ func ValidateIDPrefix(prefix string) *Error {
 
 // AliasMarker follows the client ID in the ID under which a subject writes if that client ID belongs to another subject.
 const AliasMarker = "#subject-"
+
+// ValidateBroadcast returns nil if data fits a broadcast.
+func ValidateBroadcast(data []byte) *Error {
+	if len(data) > MaxBroadcastBytes {
+		return NewError(CodeMessageTooLarge, "the broadcast has %d bytes; the limit is %d (64 KiB)", len(data), MaxBroadcastBytes)
+	}
+	return nil
+}

@@ -23,6 +23,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
+	"github.com/bivane/fabric/internal/gateway/yjs/hocuspocus"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -38,6 +39,7 @@ const (
 const (
 	documentsPrefix = "/v1/docs/"
 	yjsPrefix       = "/yjs/"
+	hocuspocusPath  = "/hocuspocus"
 	socketPath      = "/v1/ws"
 	sitesPath       = "/v1/sites"
 	changesPath     = "/v1/changes"
@@ -83,6 +85,7 @@ type Gateway struct {
 	hub          *socket.Hub
 	documents    *httpapi.Handler
 	yjs          *room.Handler
+	hocuspocus   *hocuspocus.Handler
 	compaction   *compaction.Handler
 	native       *native.Handler
 	shuttingDown atomic.Bool
@@ -114,6 +117,7 @@ func New(config Config) (*Gateway, error) {
 		Queue:          config.YjsQueue, Compaction: g.compaction, ClusterVersion: config.ClusterVersion,
 	})
 	g.yjs.StartReleaser()
+	g.hocuspocus = hocuspocus.New(hocuspocus.Config{Rooms: g.yjs, Hub: g.hub, Gate: config.Gate, CheckHealth: g.checkHealth, CountError: countError})
 	g.documents = httpapi.New(httpapi.Config{
 		Yjs: g.compaction, Service: g.compaction.ClientService(), Verifier: config.Verifier, Gate: config.Gate, CountError: countError,
 		IsStopping: g.shuttingDown.Load,
@@ -171,6 +175,9 @@ func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 		g.documents.ServeDocument(w, r, path[len(documentsPrefix):])
 	case strings.HasPrefix(path, yjsPrefix):
 		g.serveYjsDocument(w, r, path[len(yjsPrefix):])
+	case strings.TrimSuffix(path, "/") == hocuspocusPath:
+		g.native.EvictStandby()
+		g.hocuspocus.ServeHTTP(w, r)
 	case path != socketPath && path != sitesPath:
 		problem.Write(w, protocol.NewError(protocol.CodeUnknownEndpoint, "no endpoint matches %.16s %.100q", r.Method, path))
 	case r.Method != http.MethodGet && r.Method != http.MethodHead:

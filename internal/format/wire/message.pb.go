@@ -39,6 +39,7 @@ type Message struct {
 	//	*Message_Delivery
 	//	*Message_Interest
 	//	*Message_PresenceUpdate
+	//	*Message_BroadcastRelay
 	//	*Message_Revive
 	//	*Message_Salvage
 	//	*Message_SalvageResult
@@ -196,6 +197,15 @@ func (x *Message) GetPresenceUpdate() *PresenceUpdate {
 	if x != nil {
 		if x, ok := x.Body.(*Message_PresenceUpdate); ok {
 			return x.PresenceUpdate
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetBroadcastRelay() *BroadcastRelay {
+	if x != nil {
+		if x, ok := x.Body.(*Message_BroadcastRelay); ok {
+			return x.BroadcastRelay
 		}
 	}
 	return nil
@@ -571,6 +581,10 @@ type Message_PresenceUpdate struct {
 	PresenceUpdate *PresenceUpdate `protobuf:"bytes,50,opt,name=presence_update,json=presenceUpdate,proto3,oneof"`
 }
 
+type Message_BroadcastRelay struct {
+	BroadcastRelay *BroadcastRelay `protobuf:"bytes,540,opt,name=broadcast_relay,json=broadcastRelay,proto3,oneof"`
+}
+
 type Message_Revive struct {
 	Revive *Revive `protobuf:"bytes,51,opt,name=revive,proto3,oneof"`
 }
@@ -734,6 +748,8 @@ func (*Message_Delivery) isMessage_Body() {}
 func (*Message_Interest) isMessage_Body() {}
 
 func (*Message_PresenceUpdate) isMessage_Body() {}
+
+func (*Message_BroadcastRelay) isMessage_Body() {}
 
 func (*Message_Revive) isMessage_Body() {}
 
@@ -1208,7 +1224,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xf9\x15\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xc5\x16\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1219,7 +1235,8 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\bresponse\x18\x06 \x01(\v2\x18.bivane.wire.v1.ResponseH\x00R\bresponse\x126\n" +
 	"\bdelivery\x18\a \x01(\v2\x18.bivane.wire.v1.DeliveryH\x00R\bdelivery\x126\n" +
 	"\binterest\x18\b \x01(\v2\x18.bivane.wire.v1.InterestH\x00R\binterest\x12I\n" +
-	"\x0fpresence_update\x182 \x01(\v2\x1e.bivane.wire.v1.PresenceUpdateH\x00R\x0epresenceUpdate\x120\n" +
+	"\x0fpresence_update\x182 \x01(\v2\x1e.bivane.wire.v1.PresenceUpdateH\x00R\x0epresenceUpdate\x12J\n" +
+	"\x0fbroadcast_relay\x18\x9c\x04 \x01(\v2\x1e.bivane.wire.v1.BroadcastRelayH\x00R\x0ebroadcastRelay\x120\n" +
 	"\x06revive\x183 \x01(\v2\x16.bivane.wire.v1.ReviveH\x00R\x06revive\x123\n" +
 	"\asalvage\x184 \x01(\v2\x17.bivane.wire.v1.SalvageH\x00R\asalvage\x12F\n" +
 	"\x0esalvage_result\x185 \x01(\v2\x1d.bivane.wire.v1.SalvageResultH\x00R\rsalvageResult\x120\n" +
@@ -1325,38 +1342,39 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Delivery)(nil),          // 11: bivane.wire.v1.Delivery
 	(*Interest)(nil),          // 12: bivane.wire.v1.Interest
 	(*PresenceUpdate)(nil),    // 13: bivane.wire.v1.PresenceUpdate
-	(*Revive)(nil),            // 14: bivane.wire.v1.Revive
-	(*Salvage)(nil),           // 15: bivane.wire.v1.Salvage
-	(*SalvageResult)(nil),     // 16: bivane.wire.v1.SalvageResult
-	(*Signal)(nil),            // 17: bivane.wire.v1.Signal
-	(*Lookup)(nil),            // 18: bivane.wire.v1.Lookup
-	(*LookupResult)(nil),      // 19: bivane.wire.v1.LookupResult
-	(*Hint)(nil),              // 20: bivane.wire.v1.Hint
-	(*OverlayMessage)(nil),    // 21: bivane.wire.v1.OverlayMessage
-	(*Outcome)(nil),           // 22: bivane.wire.v1.Outcome
-	(*Removal)(nil),           // 23: bivane.wire.v1.Removal
-	(*Prepare)(nil),           // 24: bivane.wire.v1.Prepare
-	(*Start)(nil),             // 25: bivane.wire.v1.Start
-	(*QueryBatch)(nil),        // 26: bivane.wire.v1.QueryBatch
-	(*ReportBatch)(nil),       // 27: bivane.wire.v1.ReportBatch
-	(*ComparisonRequest)(nil), // 28: bivane.wire.v1.ComparisonRequest
-	(*StopToken)(nil),         // 29: bivane.wire.v1.StopToken
-	(*UnreachablePeers)(nil),  // 30: bivane.wire.v1.UnreachablePeers
-	(*LagReport)(nil),         // 31: bivane.wire.v1.LagReport
-	(*Reserve)(nil),           // 32: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 33: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 34: bivane.wire.v1.Chunk
-	(*ChunkAck)(nil),          // 35: bivane.wire.v1.ChunkAck
-	(*OperatorRequest)(nil),   // 36: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 37: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 38: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 39: bivane.wire.v1.SurveyResult
-	(*ShardSurvey)(nil),       // 40: bivane.wire.v1.ShardSurvey
-	(*ContentChunk)(nil),      // 41: bivane.wire.v1.ContentChunk
-	(*EarlyRead)(nil),         // 42: bivane.wire.v1.EarlyRead
-	(*ArchiveCall)(nil),       // 43: bivane.wire.v1.ArchiveCall
-	(*ArchiveResult)(nil),     // 44: bivane.wire.v1.ArchiveResult
-	(*Node)(nil),              // 45: bivane.wire.v1.Node
+	(*BroadcastRelay)(nil),    // 14: bivane.wire.v1.BroadcastRelay
+	(*Revive)(nil),            // 15: bivane.wire.v1.Revive
+	(*Salvage)(nil),           // 16: bivane.wire.v1.Salvage
+	(*SalvageResult)(nil),     // 17: bivane.wire.v1.SalvageResult
+	(*Signal)(nil),            // 18: bivane.wire.v1.Signal
+	(*Lookup)(nil),            // 19: bivane.wire.v1.Lookup
+	(*LookupResult)(nil),      // 20: bivane.wire.v1.LookupResult
+	(*Hint)(nil),              // 21: bivane.wire.v1.Hint
+	(*OverlayMessage)(nil),    // 22: bivane.wire.v1.OverlayMessage
+	(*Outcome)(nil),           // 23: bivane.wire.v1.Outcome
+	(*Removal)(nil),           // 24: bivane.wire.v1.Removal
+	(*Prepare)(nil),           // 25: bivane.wire.v1.Prepare
+	(*Start)(nil),             // 26: bivane.wire.v1.Start
+	(*QueryBatch)(nil),        // 27: bivane.wire.v1.QueryBatch
+	(*ReportBatch)(nil),       // 28: bivane.wire.v1.ReportBatch
+	(*ComparisonRequest)(nil), // 29: bivane.wire.v1.ComparisonRequest
+	(*StopToken)(nil),         // 30: bivane.wire.v1.StopToken
+	(*UnreachablePeers)(nil),  // 31: bivane.wire.v1.UnreachablePeers
+	(*LagReport)(nil),         // 32: bivane.wire.v1.LagReport
+	(*Reserve)(nil),           // 33: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 34: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 35: bivane.wire.v1.Chunk
+	(*ChunkAck)(nil),          // 36: bivane.wire.v1.ChunkAck
+	(*OperatorRequest)(nil),   // 37: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 38: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 39: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 40: bivane.wire.v1.SurveyResult
+	(*ShardSurvey)(nil),       // 41: bivane.wire.v1.ShardSurvey
+	(*ContentChunk)(nil),      // 42: bivane.wire.v1.ContentChunk
+	(*EarlyRead)(nil),         // 43: bivane.wire.v1.EarlyRead
+	(*ArchiveCall)(nil),       // 44: bivane.wire.v1.ArchiveCall
+	(*ArchiveResult)(nil),     // 45: bivane.wire.v1.ArchiveResult
+	(*Node)(nil),              // 46: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	8,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1365,52 +1383,53 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	11, // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
 	12, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
 	13, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
-	14, // 6: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
-	15, // 7: bivane.wire.v1.Message.salvage:type_name -> bivane.wire.v1.Salvage
-	16, // 8: bivane.wire.v1.Message.salvage_result:type_name -> bivane.wire.v1.SalvageResult
-	17, // 9: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
-	18, // 10: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
-	19, // 11: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
-	20, // 12: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
-	1,  // 13: bivane.wire.v1.Message.routed:type_name -> bivane.wire.v1.Routed
-	21, // 14: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
-	22, // 15: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
-	23, // 16: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
-	24, // 17: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
-	25, // 18: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
-	26, // 19: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
-	27, // 20: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
-	28, // 21: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
-	29, // 22: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
-	30, // 23: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
-	31, // 24: bivane.wire.v1.Message.lag_report:type_name -> bivane.wire.v1.LagReport
-	32, // 25: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	33, // 26: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	34, // 27: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	35, // 28: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
-	3,  // 29: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
-	4,  // 30: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	5,  // 31: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	6,  // 32: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	36, // 33: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	37, // 34: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	38, // 35: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	39, // 36: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	40, // 37: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
-	41, // 38: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
-	7,  // 39: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
-	42, // 40: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
-	2,  // 41: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	43, // 42: bivane.wire.v1.Message.archive_call:type_name -> bivane.wire.v1.ArchiveCall
-	44, // 43: bivane.wire.v1.Message.archive_result:type_name -> bivane.wire.v1.ArchiveResult
-	0,  // 44: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	45, // 45: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	5,  // 46: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	14, // 6: bivane.wire.v1.Message.broadcast_relay:type_name -> bivane.wire.v1.BroadcastRelay
+	15, // 7: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
+	16, // 8: bivane.wire.v1.Message.salvage:type_name -> bivane.wire.v1.Salvage
+	17, // 9: bivane.wire.v1.Message.salvage_result:type_name -> bivane.wire.v1.SalvageResult
+	18, // 10: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
+	19, // 11: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
+	20, // 12: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
+	21, // 13: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
+	1,  // 14: bivane.wire.v1.Message.routed:type_name -> bivane.wire.v1.Routed
+	22, // 15: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
+	23, // 16: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
+	24, // 17: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
+	25, // 18: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
+	26, // 19: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
+	27, // 20: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
+	28, // 21: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
+	29, // 22: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
+	30, // 23: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
+	31, // 24: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
+	32, // 25: bivane.wire.v1.Message.lag_report:type_name -> bivane.wire.v1.LagReport
+	33, // 26: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	34, // 27: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	35, // 28: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	36, // 29: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
+	3,  // 30: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
+	4,  // 31: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	5,  // 32: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	6,  // 33: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	37, // 34: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	38, // 35: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	39, // 36: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	40, // 37: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	41, // 38: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
+	42, // 39: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	7,  // 40: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
+	43, // 41: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
+	2,  // 42: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	44, // 43: bivane.wire.v1.Message.archive_call:type_name -> bivane.wire.v1.ArchiveCall
+	45, // 44: bivane.wire.v1.Message.archive_result:type_name -> bivane.wire.v1.ArchiveResult
+	0,  // 45: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	46, // 46: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	5,  // 47: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1435,6 +1454,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_Delivery)(nil),
 		(*Message_Interest)(nil),
 		(*Message_PresenceUpdate)(nil),
+		(*Message_BroadcastRelay)(nil),
 		(*Message_Revive)(nil),
 		(*Message_Salvage)(nil),
 		(*Message_SalvageResult)(nil),

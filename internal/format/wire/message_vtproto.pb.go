@@ -97,6 +97,15 @@ func (m *Message_PresenceUpdate) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_BroadcastRelay) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_BroadcastRelay)(nil)
+	}
+	r := new(Message_BroadcastRelay)
+	r.BroadcastRelay = m.BroadcastRelay.CloneVT()
+	return r
+}
+
 func (m *Message_Revive) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_Revive)(nil)
@@ -1537,6 +1546,27 @@ func (m *Message_ArchiveResult) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Message_BroadcastRelay) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_BroadcastRelay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.BroadcastRelay != nil {
+		size, err := m.BroadcastRelay.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Routed) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2430,6 +2460,18 @@ func (m *Message_ArchiveResult) SizeVT() (n int) {
 	_ = l
 	if m.ArchiveResult != nil {
 		l = m.ArchiveResult.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Message_BroadcastRelay) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BroadcastRelay != nil {
+		l = m.BroadcastRelay.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4478,6 +4520,47 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_ArchiveResult{ArchiveResult: v}
+			}
+			iNdEx = postIndex
+		case 540:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BroadcastRelay", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_BroadcastRelay); ok {
+				if err := oneof.BroadcastRelay.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &BroadcastRelay{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_BroadcastRelay{BroadcastRelay: v}
 			}
 			iNdEx = postIndex
 		default:

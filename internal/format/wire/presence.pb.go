@@ -190,6 +190,139 @@ func (x *PresenceUpdate) GetRefusedClientIds() []string {
 	return nil
 }
 
+// Broadcast is a message of one session for the document's other sessions. It is never stored.
+type Broadcast struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ClientId string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	Subject  string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Data     []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The sender passed data as a string.
+	IsText        bool `protobuf:"varint,4,opt,name=is_text,json=isText,proto3" json:"is_text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Broadcast) Reset() {
+	*x = Broadcast{}
+	mi := &file_bivane_wire_v1_presence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Broadcast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Broadcast) ProtoMessage() {}
+
+func (x *Broadcast) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_presence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
+func (*Broadcast) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_presence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Broadcast) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *Broadcast) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Broadcast) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Broadcast) GetIsText() bool {
+	if x != nil {
+		return x.IsText
+	}
+	return false
+}
+
+// BroadcastRelay carries a broadcast across one edge of a document's fan-out tree, in either direction.
+type BroadcastRelay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tier of the receiving feed.
+	Tier Tier `protobuf:"varint,1,opt,name=tier,proto3,enum=bivane.wire.v1.Tier" json:"tier,omitempty"`
+	// The sender is the feed above the receiver.
+	Downward      bool       `protobuf:"varint,2,opt,name=downward,proto3" json:"downward,omitempty"`
+	Broadcast     *Broadcast `protobuf:"bytes,3,opt,name=broadcast,proto3" json:"broadcast,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BroadcastRelay) Reset() {
+	*x = BroadcastRelay{}
+	mi := &file_bivane_wire_v1_presence_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BroadcastRelay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BroadcastRelay) ProtoMessage() {}
+
+func (x *BroadcastRelay) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_presence_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BroadcastRelay.ProtoReflect.Descriptor instead.
+func (*BroadcastRelay) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_presence_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BroadcastRelay) GetTier() Tier {
+	if x != nil {
+		return x.Tier
+	}
+	return Tier_TIER_GATEWAY
+}
+
+func (x *BroadcastRelay) GetDownward() bool {
+	if x != nil {
+		return x.Downward
+	}
+	return false
+}
+
+func (x *BroadcastRelay) GetBroadcast() *Broadcast {
+	if x != nil {
+		return x.Broadcast
+	}
+	return nil
+}
+
 var File_bivane_wire_v1_presence_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_presence_proto_rawDesc = "" +
@@ -207,7 +340,16 @@ const file_bivane_wire_v1_presence_proto_rawDesc = "" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.bivane.wire.v1.PresenceR\achanges\x12%\n" +
 	"\x0erequests_state\x18\x06 \x01(\bR\rrequestsState\x12,\n" +
-	"\x12refused_client_ids\x18\a \x03(\tR\x10refusedClientIdsB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\x12refused_client_ids\x18\a \x03(\tR\x10refusedClientIds\"o\n" +
+	"\tBroadcast\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_text\x18\x04 \x01(\bR\x06isText\"\x8f\x01\n" +
+	"\x0eBroadcastRelay\x12(\n" +
+	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x1a\n" +
+	"\bdownward\x18\x02 \x01(\bR\bdownward\x127\n" +
+	"\tbroadcast\x18\x03 \x01(\v2\x19.bivane.wire.v1.BroadcastR\tbroadcastB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_presence_proto_rawDescOnce sync.Once
@@ -221,20 +363,24 @@ func file_bivane_wire_v1_presence_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_presence_proto_rawDescData
 }
 
-var file_bivane_wire_v1_presence_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_bivane_wire_v1_presence_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_bivane_wire_v1_presence_proto_goTypes = []any{
 	(*Presence)(nil),       // 0: bivane.wire.v1.Presence
 	(*PresenceUpdate)(nil), // 1: bivane.wire.v1.PresenceUpdate
-	(Tier)(0),              // 2: bivane.wire.v1.Tier
+	(*Broadcast)(nil),      // 2: bivane.wire.v1.Broadcast
+	(*BroadcastRelay)(nil), // 3: bivane.wire.v1.BroadcastRelay
+	(Tier)(0),              // 4: bivane.wire.v1.Tier
 }
 var file_bivane_wire_v1_presence_proto_depIdxs = []int32{
-	2, // 0: bivane.wire.v1.PresenceUpdate.tier:type_name -> bivane.wire.v1.Tier
+	4, // 0: bivane.wire.v1.PresenceUpdate.tier:type_name -> bivane.wire.v1.Tier
 	0, // 1: bivane.wire.v1.PresenceUpdate.changes:type_name -> bivane.wire.v1.Presence
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: bivane.wire.v1.BroadcastRelay.tier:type_name -> bivane.wire.v1.Tier
+	2, // 3: bivane.wire.v1.BroadcastRelay.broadcast:type_name -> bivane.wire.v1.Broadcast
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_presence_proto_init() }
@@ -249,7 +395,7 @@ func file_bivane_wire_v1_presence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_presence_proto_rawDesc), len(file_bivane_wire_v1_presence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -169,6 +169,8 @@ func (c *connection) handleMessage(message *protocol.ClientMessage, size int) er
 		c.handleOpen(message.Id, body.Open)
 	case *protocol.ClientMessage_SetPresence:
 		c.withSession(message.Id, func(s *session) { s.setPresence(body.SetPresence) })
+	case *protocol.ClientMessage_Broadcast:
+		c.withSession(message.Id, func(s *session) { s.sendBroadcast(body.Broadcast) })
 	case *protocol.ClientMessage_SetHidden:
 		c.withSession(message.Id, func(s *session) { s.handle.SetHidden(body.SetHidden) })
 	case *protocol.ClientMessage_RefreshToken:

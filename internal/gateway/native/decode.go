@@ -54,7 +54,7 @@ func isSessionMessage(prefix []byte) bool {
 	}
 	number, _, _ := protowire.ConsumeTag(prefix)
 	body := fields.ByNumber(number)
-	return body != nil && slices.Contains([]protoreflect.Name{"append", "set_presence", "refresh_token"}, body.Name())
+	return body != nil && slices.Contains([]protoreflect.Name{"append", "set_presence", "broadcast", "refresh_token"}, body.Name())
 }
 
 // decodeMessage decodes data into message, which keeps no reference to data.

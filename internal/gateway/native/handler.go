@@ -133,7 +133,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	hello := &protocol.Hello{Site: h.config.Site, Node: h.config.Node, Limits: limits}
 	if h.config.ClusterVersion.IsFinalized() {
-		hello.HasYjsSync = new(true)
+		hello.HasYjsSync, hello.HasBroadcast = new(true), new(true)
 	}
 	if h.config.IsSlow != nil && h.config.IsSlow() {
 		hello.IsSlow = new(true)

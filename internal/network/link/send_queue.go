@@ -54,7 +54,7 @@ func classifyMessage(message *wire.Message) admission.Class {
 			return admission.Edit
 		}
 		return admission.Read
-	case *wire.Message_ContentChunk, *wire.Message_ArchiveResult:
+	case *wire.Message_ContentChunk, *wire.Message_ArchiveResult, *wire.Message_BroadcastRelay:
 		return admission.Read
 	case *wire.Message_ArchiveCall:
 		return admission.Background

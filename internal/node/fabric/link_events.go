@@ -25,6 +25,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.sessions.HandleInterest(from, message.Key, body.Interest)
 	case *wire.Message_PresenceUpdate:
 		w.sessions.HandlePresenceUpdate(from, message.Key, body.PresenceUpdate)
+	case *wire.Message_BroadcastRelay:
+		w.sessions.HandleBroadcastRelay(from, message.Key, body.BroadcastRelay)
 	case *wire.Message_Revive:
 		w.maintenance.HandleRevive(from, message)
 	case *wire.Message_ArchiveCall:

@@ -46,10 +46,16 @@ type calls struct {
 	// abandonedCount of the appends preceded Close.
 	abandonedCount int
 	presence       []byte
+	broadcasts     *pendingBroadcasts
 	clientName     string
 	historyID      uint64
 
 	hasPresence, hasHidden, isHidden, hasResume, hasClose bool
+}
+
+type pendingBroadcasts struct {
+	messages  []*wire.Broadcast
+	costBytes int
 }
 
 type pendingAppend struct {
@@ -76,6 +82,18 @@ func (s *session) RequireHistory(historyID uint64) {
 
 func (s *session) SetPresence(data []byte) {
 	s.addCall(s.getOwnClass(), func(c *calls) { c.presence, c.hasPresence = data, true })
+}
+
+// Broadcast drops what the fabric's session would drop in any case.
+func (s *session) Broadcast(message *wire.Broadcast) {
+	s.addCall(admission.Read, func(c *calls) {
+		if c.broadcasts == nil {
+			c.broadcasts = &pendingBroadcasts{}
+		}
+		if pending := c.broadcasts; pending.costBytes < service.BroadcastBurstBytes {
+			pending.messages, pending.costBytes = append(pending.messages, message), pending.costBytes+service.GetBroadcastCost(message)
+		}
+	})
 }
 
 func (s *session) SetHidden(isHidden bool) {
@@ -214,6 +232,11 @@ func (s *session) deliverCalls(taken *calls) {
 	s.deliverAppends(taken.appends, taken.abandonedCount)
 	if taken.hasPresence {
 		s.opened.SetPresence(taken.presence)
+	}
+	if taken.broadcasts != nil {
+		for _, message := range taken.broadcasts.messages {
+			s.opened.Broadcast(message)
+		}
 	}
 	if taken.hasResume {
 		s.opened.Resume()

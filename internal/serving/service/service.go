@@ -83,6 +83,9 @@ type Session interface {
 	RequireHistory(historyID uint64)
 	// SetPresence replaces the session's ephemeral state. Nil removes it.
 	SetPresence(data []byte)
+	// Broadcast sends message to the document's other sessions, at most once. It takes ownership of message,
+	// and sets ClientId and Subject.
+	Broadcast(message *wire.Broadcast)
 	// SetHidden replaces OpenOptions.IsHidden.
 	SetHidden(isHidden bool)
 	// SetClientName identifies the client to placement, if its ClientID changes with each connection.
@@ -124,6 +127,25 @@ func ReportPresenceRefusal(listener Listener, failure *protocol.Error) {
 		recipient.HandlePresenceRefusal(failure)
 	}
 }
+
+// BroadcastListener is a Listener that receives the broadcasts of the document's other sessions.
+type BroadcastListener interface {
+	Listener
+	HandleBroadcast(message *wire.Broadcast)
+}
+
+// DeliverBroadcast passes message to listener if that is a BroadcastListener.
+func DeliverBroadcast(listener Listener, message *wire.Broadcast) {
+	if recipient, isSupported := listener.(BroadcastListener); isSupported {
+		recipient.HandleBroadcast(message)
+	}
+}
+
+// BroadcastBurstBytes is the GetBroadcastCost of the broadcasts that a session may send at once.
+const BroadcastBurstBytes = 1 << 20
+
+// GetBroadcastCost returns the bytes that message counts toward the limits of broadcasts.
+func GetBroadcastCost(message *wire.Broadcast) int { return 1<<10 + len(message.Data) }
 
 // RouteStatistics describes how a request reached the owner.
 type RouteStatistics struct {

@@ -41,8 +41,10 @@ type session struct {
 	presence presenceEdge
 	// presenceReader is nil unless the session receives presence and its feed has any.
 	presenceReader *broadcast.Reader[*wire.Presence]
-	phase          phase
-	personID       uint32
+	// broadcasts is nil until the session sends one.
+	broadcasts *sessionBroadcasts
+	phase      phase
+	personID   uint32
 	// seqBeforeEditors is nil until phaseOpen. It is reported once isYjsEditor is set.
 	seqBeforeEditors *uint64
 	isYjsEditor      bool
@@ -185,6 +187,7 @@ func (s *session) handleRead(response *wire.Response) {
 			ForwardCount: response.ForwardCount, LookupHops: response.LookupHops, RedirectCount: response.RedirectCount,
 		})
 		s.startPresence()
+		s.flushBroadcasts()
 	}
 	s.handlePages(page)
 }

@@ -1,3 +1,4 @@
+export type { Broadcast } from "./broadcast.ts";
 export { Client } from "./client.ts";
 export type { ClientEvents, ClientOptions, Endpoint, ReadOptions } from "./client.ts";
 export { findNearestUrl } from "./discovery/nearest-url.ts";
@@ -24,4 +25,4 @@ export type { Session } from "./session.ts";
 export type { Site } from "./sites.ts";
 export type { SessionState } from "./state.ts";
 export type { TokenSource } from "./token.ts";
-export { MAX_EDIT_BYTES, MAX_PRESENCE_BYTES } from "./validation.ts";
+export { MAX_BROADCAST_BYTES, MAX_EDIT_BYTES, MAX_PRESENCE_BYTES } from "./validation.ts";

@@ -29,6 +29,8 @@ export class SessionStream {
   private readonly controller = new AbortController();
   private readonly backoff = new Backoff();
   private stream?: Stream;
+  /** The node of `stream` takes broadcasts. */
+  private hasBroadcast = false;
   private sendOpen = () => {};
   private token?: string;
   /** A node has accepted `token`, so a refusal may mean that its key was rotated since. */
@@ -54,6 +56,13 @@ export class SessionStream {
   /** Sends `command`, or drops it if no Open is in effect. */
   send(command: Command): void {
     this.stream?.send(command);
+  }
+
+  /** Returns false if it drops `broadcast`. */
+  sendBroadcast(broadcast: protocol.Broadcast): boolean {
+    if (!this.stream || !this.hasBroadcast) return false;
+    this.stream.send({ broadcast });
+    return true;
   }
 
   /** Aborts when the stream is closed. */
@@ -142,6 +151,7 @@ export class SessionStream {
         getExpectation: () => this.listener.getExpectation(),
       },
     );
+    this.hasBroadcast = !!connection.hello.hasBroadcast;
     this.listener.handleAttach(connection.hello.limits!);
   }
 

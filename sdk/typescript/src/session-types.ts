@@ -1,3 +1,4 @@
+import type { Broadcast } from "./broadcast.ts";
 import type { RestoredEdits } from "./edit-store.ts";
 import type { BivaneError } from "./errors.ts";
 import type { Ack } from "./outbox.ts";
@@ -29,6 +30,8 @@ export interface SessionEvents {
   state: SessionState;
   /** Changes to the presence of other sessions. A disconnect removes all of them. */
   presence: Presence[];
+  /** Another client of the document has called `broadcast`. */
+  broadcast: Broadcast;
   /** The session was opened, or opened again on a new connection. */
   open: Opened;
   /** Edits from the store are being sent. They also arrive in pages once they are committed. */

@@ -1,4 +1,5 @@
 import { Deferred } from "./async.ts";
+import { decodeBroadcast, encodeBroadcast } from "./broadcast.ts";
 import type { QueueMetadata } from "./edit-store.ts";
 import { BivaneError, markOutcomeUnknown } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
@@ -127,6 +128,14 @@ export class Session extends StateEmitter<SessionEvents> {
     validation.validateBytes(data, validation.MAX_PRESENCE_BYTES, "presence_too_large");
     this.ownPresence.data = new Uint8Array(data);
     this.ownPresence.sendPresence();
+  }
+
+  /**
+   * Sends `data` to the document's other connected clients, which each receive it at most once. It is neither stored
+   * nor retried. Returns false if it was dropped, because the session has no connection to a node that takes broadcasts.
+   */
+  broadcast(data: Uint8Array | string): boolean {
+    return this.stream.sendBroadcast(encodeBroadcast(data));
   }
 
   /** Resolves when the pages have reached `seq`. Rejects if the session ends first. */
@@ -275,7 +284,8 @@ export class Session extends StateEmitter<SessionEvents> {
     );
   }
 
-  private handleMessage({ opened, page, appendResult, presence }: protocol.ServerMessage): void {
+  private handleMessage(message: protocol.ServerMessage): void {
+    const { opened, page, appendResult, presence, broadcast } = message;
     if (appendResult) {
       this.subscription.handleAcks(appendResult.acks);
       this.outbox.handleResult(appendResult);
@@ -285,6 +295,8 @@ export class Session extends StateEmitter<SessionEvents> {
     } else if (presence) {
       this.subscription.handlePresence(presence.changes);
       this.emit("presence", presence.changes);
+    } else if (broadcast) {
+      this.emit("broadcast", decodeBroadcast(broadcast));
     } else if (opened) {
       this.handleOpened(opened);
     }

@@ -8,6 +8,7 @@ export const MAX_DOCUMENT_BYTES = 128 << 20;
 /** A Yjs update may be larger than its document, which holds it after a compaction. */
 export const MAX_UPLOAD_BYTES = 192 << 20;
 export const MAX_PRESENCE_BYTES = 16 << 10;
+export const MAX_BROADCAST_BYTES = 64 << 10;
 const MAX_TOKEN_BYTES = 8 << 10;
 const MAX_CURSOR_BYTES = 16 << 10;
 const MAX_LISTED_DOCUMENTS = 1000;

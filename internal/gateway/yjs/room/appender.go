@@ -58,6 +58,8 @@ type appender struct {
 	// admittedCount wait for it, and have their share of the connection's window and of the memory budget.
 	updates                   [][]byte
 	takenCount, admittedCount int
+	// storedCount is the number of updates that have left updates.
+	storedCount uint64
 	// unadmitted covers the rest, which only the node's queue can store. It is nil while there is none.
 	unadmitted *capacity.Reservation
 	// failure is the error for which the worker has given up, or nil.
@@ -124,6 +126,13 @@ func (a *appender) acceptsUpdates() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.failure == nil && a.unadmitted == nil
+}
+
+// getEndPosition returns the storedCount at which every update that the appender has received is stored.
+func (a *appender) getEndPosition() uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.storedCount + uint64(len(a.updates))
 }
 
 func sumLengths(updates [][]byte) (sizeBytes int) {
@@ -394,6 +403,8 @@ func (a *appender) dropUpdates(count int) {
 	defer a.mutex.Unlock()
 	clear(a.updates[:count])
 	a.updates, a.takenCount, a.admittedCount = a.updates[count:], a.takenCount-count, a.admittedCount-count
+	a.storedCount += uint64(count)
+	a.connection.socket.HandleStored(a.storedCount)
 	if len(a.updates) == 0 {
 		a.connection.appendWait.stop()
 	} else {

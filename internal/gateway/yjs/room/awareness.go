@@ -163,8 +163,12 @@ func (c *connection) requestRenewal() {
 
 // sendOwnRemoval makes the Yjs client increment its clock and announce its state again.
 func (c *connection) sendOwnRemoval(client, clock uint64) {
-	if !c.socket.IsCongested() {
-		c.sendMessage(yjs.MessageAwareness, yjs.EncodeAwareness([]yjs.AwarenessEntry{{Client: client, Clock: clock}}))
+	if c.socket.IsCongested() {
+		return
+	}
+	c.sendMessage(yjs.MessageAwareness, yjs.EncodeAwareness([]yjs.AwarenessEntry{{Client: client, Clock: clock}}))
+	if c.dialect == dialectHocuspocus {
+		c.sendMessage(yjs.MessageQueryAwareness, nil) // Version 4 announces no change that a message has caused.
 	}
 }
 

@@ -5,21 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/gobwas/ws"
-
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
-	"github.com/bivane/fabric/internal/gateway/httpapi"
-	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
-	"github.com/bivane/fabric/internal/gateway/upload"
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -28,8 +21,8 @@ import (
 )
 
 const (
-	// maxViewerMessageBytes holds every message but an update, which a viewer cannot store.
-	maxViewerMessageBytes = service.MaxEditBytes
+	// MaxViewerMessageBytes holds every message but an update, which a viewer cannot store.
+	MaxViewerMessageBytes = service.MaxEditBytes
 	// maxStateVectorBytes holds about 150,000 clients. A larger state vector counts as empty.
 	maxStateVectorBytes = 1 << 20
 	// Each chargedMessageCount messages count toward their tenant's share together, with messageCost of CPU time each.
@@ -39,10 +32,11 @@ const (
 
 var errReadOnly = protocol.NewError(protocol.CodePermissionDenied, "the token does not grant write, so local changes are not stored")
 
-// connection is one y-websocket client.
+// connection is one client of one document.
 type connection struct {
 	handler  *Handler
-	socket   *socket.Conn
+	socket   Transport
+	dialect  dialect
 	openedAt time.Time
 	// sentAt is the time.Duration from openedAt to the last message.
 	sentAt   atomic.Int64
@@ -51,8 +45,9 @@ type connection struct {
 	isRefused       atomic.Bool
 	hasCountedClose atomic.Bool
 	warnedCodes     sync.Map
-	token           string
-	hasTokenInURL   bool
+	// token changes only with room.mutex.
+	token         string
+	hasTokenInURL bool
 	// isSingleProvider is set if the application has declared that its Y.Doc gets remote content only from this node.
 	isSingleProvider bool
 	// The reader owns messageCount.
@@ -76,48 +71,19 @@ type connection struct {
 	member member
 }
 
-// ServeSocket serves the WebSocket handshake for a percent-encoded document ID.
-func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID string) {
-	c := &connection{handler: h, openedAt: time.Now(), identity: h.refusals.NewIdentity(escapedID)}
-	documentID, idFailure := httpapi.ParseDocumentID(escapedID)
-	if socket.HasStrayPercent(escapedID) {
-		idFailure = protocol.NewError(protocol.CodeInvalidDocumentID, "the room name is not percent-encoded; pass it through encodeURIComponent")
-	}
-	query, queryFailure := yprotocol.ParseParameters(r.URL.RawQuery)
-	c.hasTokenInURL, c.isSingleProvider = query.Token != "", query.IsSingleProvider
-	c.token = strings.Clone(cmp.Or(auth.GetBearerToken(r), query.Token))
+// authorizeClient admits a client of any protocol. It delays a refusal for load, because these clients ignore retry hints.
+func (h *Handler) authorizeClient(ctx context.Context, token, documentID string) (*auth.Grant, *protocol.Error) {
 	// An unhealthy node may have a wrong clock, so its refusal of a token is not final.
 	healthFailure := h.config.CheckHealth()
-	grant, tokenFailure := h.config.Verifier.Authorize(c.token, documentID, auth.Read)
-	failure := cmp.Or(idFailure, queryFailure, healthFailure, tokenFailure)
+	grant, tokenFailure := h.config.Verifier.Authorize(token, documentID, auth.Read)
+	failure := cmp.Or(healthFailure, tokenFailure)
 	if failure == nil && grant.Allows(documentID, auth.Write) {
 		failure = h.config.Queue.AdmitWriter()
 	}
 	if failure == nil {
-		failure = h.admitTenant(r.Context(), grant.Tenant())
+		failure = h.config.Gate.WaitForTenant(ctx, capacity.MaxAdmissionWait, grant.Tenant(), admission.Read)
 	}
-	// A client sends updates as soon as the handshake succeeds, and a refused connection stores none. So a retryable refusal
-	// precedes the upgrade. A terminal one is a close code, because a browser cannot read the status of a handshake.
-	if failure.GetRetryable() {
-		h.config.CountError(failure)
-		problem.Write(w, failure)
-		return
-	}
-	var err error
-	if c.socket, err = h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain, AcceptsAnySubprotocol: true, DrainsInput: true}); err != nil {
-		return
-	}
-	if failure != nil {
-		c.closeWithError(failure)
-		c.socket.Serve(c)
-		return
-	}
-	c.openDocument(documentID, grant, query.KeepsDeleted)
-}
-
-// admitTenant delays its refusal, because a y-websocket client ignores retry hints.
-func (h *Handler) admitTenant(ctx context.Context, tenant admission.Tenant) *protocol.Error {
-	return cmp.Or(h.config.Gate.WaitForTenant(ctx, capacity.MaxAdmissionWait, tenant, admission.Read), h.config.Hub.CheckConnectionShare(tenant))
+	return grant, failure
 }
 
 func (c *connection) handleDrain() {
@@ -129,16 +95,18 @@ func (c *connection) handleDrain() {
 func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDeleted bool) {
 	options := service.OpenOptions{DocumentID: documentID, Subject: grant.Subject(), Tenant: grant.Tenant()}
 	c.tenant = options.Tenant
-	c.socket.SetTenant(c.tenant)
 	if grant.Allows(documentID, auth.Write) {
 		options.Editor, options.KeepsDeleted, options.IsBot = true, keepsDeleted, grant.IsBot()
 	}
 	c.joinRoom(options)
-	c.stopWatchingToken = c.handler.config.Verifier.Watch(grant, nil, c.handleTokenEnd)
-	c.socket.Serve(c)
+	c.watchToken(grant)
 }
 
-// joinRoom takes the options that the client and its token determine. HandleEnd must follow.
+func (c *connection) watchToken(grant *auth.Grant) {
+	c.stopWatchingToken = c.handler.config.Verifier.Watch(grant, c.socket.RequestToken, c.handleTokenEnd)
+}
+
+// joinRoom takes the options that the client and its token determine. leaveRoom must follow.
 func (c *connection) joinRoom(options service.OpenOptions) {
 	h := c.handler
 	c.room, c.sessionID, c.subject, c.isBot = h.acquireRoom(options.DocumentID, options.Tenant), generateClientID(), options.Subject, options.IsBot
@@ -153,57 +121,20 @@ func (c *connection) joinRoom(options service.OpenOptions) {
 	c.session = h.config.Service.Open(options, &connectionListener{connection: c})
 }
 
-// HandleEnd implements socket.Receiver. It answers a client's close frame only after the handover, so after a
-// clean close no crash of the node loses the client's updates, unless the disk had no space for them.
-func (c *connection) HandleEnd(err error) {
-	if c.room == nil {
-		c.closeAfterEnd(err)
-		return
-	}
+// leaveRoom follows the connection's last message. It calls onHandover when the updates are stored or durably queued.
+func (c *connection) leaveRoom(onHandover func()) {
 	c.stopWatchingToken()
 	c.room.removeMember(c)
 	c.session.Close()
 	defer c.handler.releaseRoom(c.room)
 	if c.appender == nil {
-		c.closeAfterEnd(err)
+		onHandover()
 		return
 	}
 	result := c.handOverUpdates()
-	c.closeAfterEnd(err)
+	onHandover()
 	c.finishWriting(result)
 	c.handler.config.Compaction.RemoveWriter(c.room.documentID)
-}
-
-func (c *connection) closeAfterEnd(err error) {
-	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
-		failure := newViolation(err)
-		c.closeWithCode(yprotocol.GetTerminalCloseCode(failure), failure)
-	} else if refusal, _ := errors.AsType[*protocol.Error](err); refusal.GetCode() == protocol.CodeOverloaded {
-		c.closeWithError(refusal)
-	} else {
-		c.closeWithError(nil)
-	}
-}
-
-// ReceiveMessage implements socket.Receiver.
-func (c *connection) ReceiveMessage() error {
-	data, err := c.socket.ReadMessage(c.getMessageLimit())
-	switch {
-	case errors.Is(err, socket.ErrMessageTooLarge):
-		if c.appender != nil {
-			c.closeWithError(httpapi.ErrYjsUpdateTooLarge)
-		} else if !c.isRefused.Load() {
-			c.sendWarning(errReadOnly)
-		}
-		return c.socket.DiscardMessage()
-	case err != nil:
-		return err
-	}
-	if failure := c.handleMessage(data); failure != nil {
-		c.closeWithError(failure)
-	}
-	c.chargeMessage()
-	return nil
 }
 
 // chargeMessage slows the reader of a tenant beyond its share. Updates are merged before they reach the event loop,
@@ -214,21 +145,8 @@ func (c *connection) chargeMessage() {
 	}
 }
 
-func (c *connection) getMessageLimit() int {
+func (c *connection) dispatchMessage(messageType yjs.MessageType, payload []byte) *protocol.Error {
 	switch {
-	case c.isRefused.Load():
-		return upload.ChunkBytes - 1 // A refused client cannot use the memory budget.
-	case c.appender == nil:
-		return maxViewerMessageBytes
-	default:
-		return httpapi.MaxYjsUpdateBytes
-	}
-}
-
-func (c *connection) handleMessage(data []byte) *protocol.Error {
-	switch messageType, payload, err := yjs.ParseMessage(data); {
-	case err != nil:
-		return newViolation(err)
 	case messageType == yjs.MessageAwareness:
 		c.handleAwareness(payload)
 	case c.isRefused.Load():
@@ -303,13 +221,13 @@ func (c *connection) subtractStored(payload []byte) (*yjs.Update, error) {
 }
 
 func (c *connection) sendMessage(messageType yjs.MessageType, payload []byte) (isWritable bool) {
-	return c.sendParts(yjs.EncodeMessageHeader(messageType, len(payload)), payload)
+	return c.sendEncoded(messageType, yjs.EncodeMessageHeader(messageType, len(payload)), payload)
 }
 
-// sendParts sends their concatenation as a message.
-func (c *connection) sendParts(parts ...[]byte) (isWritable bool) {
+// sendEncoded is sendMessage with a header that many connections share.
+func (c *connection) sendEncoded(messageType yjs.MessageType, header, payload []byte) (isWritable bool) {
 	c.sentAt.Store(int64(time.Since(c.openedAt)))
-	return c.socket.SendDelivery(parts...)
+	return c.socket.SendMessage(messageType, header, payload)
 }
 
 func newViolation(err error) *protocol.Error {

@@ -131,12 +131,17 @@ func (l *connectionListener) HandleOpened(head *wire.Page, _ service.RouteStatis
 
 func (l *connectionListener) HandleError(failure *wire.Error) {
 	// The client would reconnect after 100 ms, so under overload it waits for the session's next attempt.
-	if !failure.IsRetryable() || !l.isOpened && failure.Code != wire.ErrorCode_ERROR_CODE_OVERLOADED {
+	// It also waits if other documents share its socket, because they may work.
+	if !failure.IsRetryable() || !l.isOpened && failure.Code != wire.ErrorCode_ERROR_CODE_OVERLOADED && !l.socket.IsShared() {
 		l.closeAfterInput(problem.FromWire(failure), 0)
 	}
 }
 
 func (l *connectionListener) HandlePresenceRefusal(failure *protocol.Error) { l.sendWarning(failure) }
+
+func (l *connectionListener) HandleBroadcast(message *wire.Broadcast) {
+	l.socket.SendBroadcast(message)
+}
 
 func (l *connectionListener) HandlePage(*wire.Page) bool { return false }
 func (l *connectionListener) IsReadyForPresence() bool   { return true }

@@ -106,7 +106,8 @@ func (r *room) synchronizeMember(c *connection) {
 		delete(r.joining, c)
 	}
 	// Step 1 comes first, so that a client has sent its offline edits before it reports "synced".
-	if isNew && c.appender != nil {
+	// A Hocuspocus viewer counts its state as unsynced until it has sent it.
+	if isNew && (c.appender != nil || c.dialect == dialectHocuspocus) {
 		c.sendMessage(yjs.MessageSyncStep1, r.merged.Content.StateVector().Encode())
 	}
 	if m.requested != nil {
@@ -142,12 +143,12 @@ func (r *room) encodeDifference(vector yjs.StateVector) []byte {
 
 // sendToMember requires that the member has every update of the room after this message.
 func (r *room) sendToMember(c *connection, messageType yjs.MessageType, payload []byte) {
-	r.sendParts(c, yjs.EncodeMessageHeader(messageType, len(payload)), payload)
+	r.sendEncoded(c, messageType, yjs.EncodeMessageHeader(messageType, len(payload)), payload)
 }
 
-// sendParts is sendToMember for an encoded message.
-func (r *room) sendParts(c *connection, parts ...[]byte) {
-	if !c.sendParts(parts...) && c.member.suspended == nil {
+// sendEncoded is sendToMember with a shared header.
+func (r *room) sendEncoded(c *connection, messageType yjs.MessageType, header, payload []byte) {
+	if !c.sendEncoded(messageType, header, payload) && c.member.suspended == nil {
 		c.member.suspended = r.merged.Content.StateVector()
 	}
 }
@@ -190,7 +191,7 @@ func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {
 		case !c.member.acceptsBroadcasts():
 			c.member.recordMissed(encoded)
 		case len(encoded) <= maxUndividedBytes:
-			r.sendParts(c, header, encoded)
+			r.sendEncoded(c, yjs.MessageUpdate, header, encoded)
 		default:
 			r.sendUpdate(c, transfer{messageType: yjs.MessageUpdate, update: encoded})
 		}

@@ -114,3 +114,7 @@ func (l markingListener) HandleOpened(head *wire.Page, route service.RouteStatis
 func (l markingListener) HandlePresenceRefusal(failure *protocol.Error) {
 	service.ReportPresenceRefusal(l.Listener, failure)
 }
+
+func (l markingListener) HandleBroadcast(message *wire.Broadcast) {
+	service.DeliverBroadcast(l.Listener, message)
+}

@@ -22,7 +22,7 @@ func (c *connection) closeWithError(failure *protocol.Error) {
 	case !yprotocol.IsTerminal(failure):
 		c.closeWithCode(socket.CloseTryAgainLater, failure)
 	case c.isRefused.CompareAndSwap(false, true):
-		go c.refuseClient(failure)
+		c.socket.Refuse(failure)
 	}
 }
 

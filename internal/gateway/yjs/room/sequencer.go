@@ -33,6 +33,8 @@ type sequencer struct {
 	accepted yjs.StateVector
 	// isAnswerDue is set while the client owes a sync step 2. The room sends the first sync step 1.
 	isAnswerDue bool
+	// isFinished is set by takeBacklog.
+	isFinished bool
 	// memory and timer are nil unless an update is held.
 	memory *capacity.Reservation
 	timer  *time.Timer
@@ -119,6 +121,13 @@ func (s *sequencer) checkHeld() {
 	if s.acceptReady(); s.timer != nil {
 		s.timer.Reset(heldCheckInterval)
 	}
+	s.reportAccepted()
+}
+
+func (s *sequencer) reportAccepted() {
+	if len(s.backlog.Held) == 0 && !s.isFinished {
+		s.connection.socket.HandleAccepted(s.connection.appender.getEndPosition())
+	}
 }
 
 // acceptReady stops waiting for a sync step 2 where that could not add an element.
@@ -139,7 +148,7 @@ func (s *sequencer) takeBacklog() pending.Backlog {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	backlog := s.backlog
-	s.backlog.Held = nil
+	s.backlog.Held, s.isFinished = nil, true
 	s.releaseMemory() // heldWait continues until the queue has the backlog.
 	return backlog
 }

@@ -144,7 +144,10 @@ func (c *connection) handleTokenEnd(failure *protocol.Error) {
 
 func (r *room) finishTransfer(c *connection) {
 	// The call of handleTokenEnd may still be to come.
-	_, tokenFailure := c.handler.config.Verifier.Authorize(c.token, r.documentID, auth.Read)
+	r.mutex.Lock()
+	token := c.token
+	r.mutex.Unlock()
+	_, tokenFailure := c.handler.config.Verifier.Authorize(token, r.documentID, auth.Read)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if failure := cmp.Or(c.member.expiry, tokenFailure); failure != nil {

@@ -87,6 +87,10 @@ func (r *remoteSession) SetHidden(isHidden bool) {
 	r.callSession(func(session service.Session) { session.SetHidden(isHidden) })
 }
 
+func (r *remoteSession) Broadcast(message *wire.Broadcast) {
+	r.callSession(func(session service.Session) { session.Broadcast(message) })
+}
+
 func (r *remoteSession) SetClientName(name string) {
 	r.callSession(func(session service.Session) { session.SetClientName(name) })
 }

@@ -121,6 +121,20 @@ func (s *session) publishPresence(data []byte) {
 	}
 }
 
+func (s *session) Broadcast(message *wire.Broadcast) {
+	message.ClientId, message.Subject = s.options.ClientID, s.options.Subject
+	s.service.postTask(func() {
+		if s.document == nil {
+			return
+		}
+		for _, other := range s.document.sessions {
+			if other != s {
+				service.DeliverBroadcast(other.listener, message)
+			}
+		}
+	})
+}
+
 func (s *session) SetHidden(isHidden bool) {
 	s.service.postTask(func() { s.options.IsHidden = isHidden })
 }

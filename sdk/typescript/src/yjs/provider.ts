@@ -40,7 +40,7 @@ export interface YjsProviderState extends SessionState {
 }
 
 /** The events of a YjsProvider. */
-export interface YjsProviderEvents extends Pick<SessionEvents, "warning" | "error"> {
+export interface YjsProviderEvents extends Pick<SessionEvents, "warning" | "error" | "broadcast"> {
   state: YjsProviderState;
   /** `state.isSynced` has changed. Editor bindings expect this event and the next two, as y-websocket has them. */
   sync: boolean;
@@ -127,6 +127,7 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
       awareness: new AwarenessBinding(sync.session, this.awareness, reportWarning),
     };
     sync.session.on("error", (error) => this.emit("error", error));
+    sync.session.on("broadcast", (message) => this.emit("broadcast", message));
     this.phase = "open";
     this.hasUntrackedChanges = this.hasLocalChanges = false;
     queueMicrotask(handleChange);
@@ -139,6 +140,11 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
     this.hasUntrackedChanges = this.doc.subdocs.size > 0;
     this.doc.on("update", this.recordUntrackedChange);
     this.closeBinding("disconnected");
+  }
+
+  /** See Session.broadcast. */
+  broadcast(data: Uint8Array | string): boolean {
+    return this.binding?.sync.session.broadcast(data) ?? false;
   }
 
   /**

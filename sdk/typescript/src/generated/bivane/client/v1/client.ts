@@ -65,7 +65,11 @@ export interface ClientMessage {
     | Standby
     | undefined;
   /** The node of the Standby has not answered for this long, so this node should check it now. */
-  primarySilenceMs?: number | undefined;
+  primarySilenceMs?:
+    | number
+    | undefined;
+  /** Requires Hello.has_broadcast. */
+  broadcast?: Broadcast | undefined;
 }
 
 /** ServerMessage is one event. */
@@ -123,6 +127,7 @@ export interface ServerMessage {
    */
   avoidSiteMs?: number | undefined;
   standbyWarning?: StandbyWarning | undefined;
+  broadcast?: Broadcast | undefined;
 }
 
 /**
@@ -158,7 +163,11 @@ export interface Hello {
     | boolean
     | undefined;
   /** Present if the node knows Standby, and true if it has the capacity for one. */
-  acceptsStandby?: boolean | undefined;
+  acceptsStandby?:
+    | boolean
+    | undefined;
+  /** The node takes Broadcast. */
+  hasBroadcast?: boolean | undefined;
 }
 
 /**
@@ -453,6 +462,19 @@ export interface Presence {
   removed: boolean;
   /** The "sub" of the client's token. While a state exists, no other subject can replace or remove it. */
   subject: string;
+}
+
+/**
+ * Broadcast is a message for the document's other sessions. It has no answer and is never stored. Each session that
+ * is connected receives it at most once. One above 64 KiB is answered with presence_refused.
+ */
+export interface Broadcast {
+  /** The node sets client_id and subject to those of the sender. */
+  clientId: string;
+  subject: string;
+  data: Uint8Array;
+  /** The data is a string in UTF-8. */
+  isText: boolean;
 }
 
 /**
@@ -889,6 +911,7 @@ function createBaseClientMessage(): ClientMessage {
     setHidden: undefined,
     standby: undefined,
     primarySilenceMs: undefined,
+    broadcast: undefined,
   };
 }
 
@@ -929,6 +952,9 @@ export const ClientMessage: MessageFns<ClientMessage> = {
     }
     if (message.primarySilenceMs !== undefined) {
       writer.uint32(2568).uint32(message.primarySilenceMs);
+    }
+    if (message.broadcast !== undefined) {
+      Broadcast.encode(message.broadcast, writer.uint32(4322).fork()).join();
     }
     return writer;
   },
@@ -1042,6 +1068,14 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             message.primarySilenceMs = reader.uint32();
             continue;
           }
+          case 540: {
+            if (tag !== 4322) {
+              break;
+            }
+
+            message.broadcast = Broadcast.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1074,6 +1108,7 @@ function createBaseServerMessage(): ServerMessage {
     busy: undefined,
     avoidSiteMs: undefined,
     standbyWarning: undefined,
+    broadcast: undefined,
   };
 }
 
@@ -1129,6 +1164,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
     }
     if (message.standbyWarning !== undefined) {
       writer.uint32(2560).int32(message.standbyWarning);
+    }
+    if (message.broadcast !== undefined) {
+      Broadcast.encode(message.broadcast, writer.uint32(4322).fork()).join();
     }
     return writer;
   },
@@ -1282,6 +1320,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             message.standbyWarning = reader.int32() as any;
             continue;
           }
+          case 540: {
+            if (tag !== 4322) {
+              break;
+            }
+
+            message.broadcast = Broadcast.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1307,6 +1353,7 @@ function createBaseHello(): Hello {
     hasYjsSync: undefined,
     isSlow: undefined,
     acceptsStandby: undefined,
+    hasBroadcast: undefined,
   };
 }
 
@@ -1341,6 +1388,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.acceptsStandby !== undefined) {
       writer.uint32(2560).bool(message.acceptsStandby);
+    }
+    if (message.hasBroadcast !== undefined) {
+      writer.uint32(4320).bool(message.hasBroadcast);
     }
     return writer;
   },
@@ -1436,6 +1486,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.acceptsStandby = reader.bool();
+            continue;
+          }
+          case 540: {
+            if (tag !== 4320) {
+              break;
+            }
+
+            message.hasBroadcast = reader.bool();
             continue;
           }
         }
@@ -2979,6 +3037,85 @@ export const Presence: MessageFns<Presence> = {
             }
 
             message.subject = reader.string();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseBroadcast(): Broadcast {
+  return { clientId: "", subject: "", data: new Uint8Array(0), isText: false };
+}
+
+export const Broadcast: MessageFns<Broadcast> = {
+  encode(message: Broadcast, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.clientId !== "") {
+      writer.uint32(10).string(message.clientId);
+    }
+    if (message.subject !== "") {
+      writer.uint32(18).string(message.subject);
+    }
+    if (message.data.length !== 0) {
+      writer.uint32(26).bytes(message.data);
+    }
+    if (message.isText !== false) {
+      writer.uint32(32).bool(message.isText);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Broadcast {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseBroadcast();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.clientId = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.subject = reader.string();
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.data = reader.bytes();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.isText = reader.bool();
             continue;
           }
         }

@@ -1,0 +1,224 @@
+package hocuspocus
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gobwas/ws"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/upload"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
+	"github.com/bivane/fabric/internal/gateway/yjs/room"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/security/auth"
+)
+
+const (
+	maxChannels = 10_000
+	// maxAddressBytes holds a document ID and a session ID.
+	maxAddressBytes = 2 * protocol.MaxIDBytes
+	// maxRefusedAddresses bounds the memory of a client without a valid token.
+	maxRefusedAddresses = 64
+)
+
+// multiplexer is one WebSocket. It implements socket.Receiver.
+type multiplexer struct {
+	config           *Config
+	conn             *socket.Conn
+	parameters       yprotocol.Parameters
+	parameterFailure *protocol.Error
+	// channelCount is len(channels), and writerCount counts the writers among them.
+	channelCount, writerCount atomic.Int64
+	replay                    replayWindow
+	// receiptMutex is held during socket.Conn.WaitUntilReceived.
+	receiptMutex sync.Mutex
+	// handovers counts the channels whose updates may be neither stored nor queued.
+	handovers sync.WaitGroup
+	// The reader owns hasTenant.
+	hasTenant bool
+
+	mutex sync.Mutex
+	// channels is indexed by address.
+	channels map[string]*channel
+	// refusedAddresses ignore all messages until the next token.
+	refusedAddresses []string
+}
+
+// ReceiveMessage implements socket.Receiver.
+func (m *multiplexer) ReceiveMessage() error {
+	data, err := m.conn.ReadMessage(m.getMessageLimit())
+	if errors.Is(err, socket.ErrMessageTooLarge) {
+		m.refuseWriters()
+		return m.conn.DiscardMessage()
+	} else if err != nil {
+		return err
+	}
+	message, err := yjs.ParseHocuspocusMessage(data)
+	if err != nil {
+		return protocol.NewError(protocol.CodeProtocolViolation, "%v", err)
+	}
+	m.mutex.Lock()
+	target := m.channels[string(message.Address)]
+	m.mutex.Unlock()
+	switch {
+	case target != nil:
+	case message.Type == yjs.MessageToken:
+		m.openChannel(string(message.Address), string(message.Payload))
+	case message.Type == yjs.MessageSyncStep1 && !m.isRefused(string(message.Address)):
+		target = m.openChannel(string(message.Address), "") // Version 2 sends no token unless it has one.
+	}
+	// An update that precedes the token is dropped. The client sends it again in its sync step 2.
+	if target != nil {
+		target.handleMessage(message.Type, message.Payload)
+	}
+	return nil
+}
+
+func (m *multiplexer) getMessageLimit() int {
+	switch {
+	case m.writerCount.Load() > 0:
+		return httpapi.MaxYjsUpdateBytes
+	case m.channelCount.Load() > 0:
+		return room.MaxViewerMessageBytes
+	default:
+		return upload.ChunkBytes - 1 // A client without a valid token cannot use the memory budget.
+	}
+}
+
+// refuseWriters follows a message whose document is unknown. A reconnect would only repeat the message.
+func (m *multiplexer) refuseWriters() {
+	for _, open := range m.listChannels() {
+		if open.client.IsWriter() {
+			open.client.Fail(httpapi.ErrYjsUpdateTooLarge)
+		}
+	}
+}
+
+// openChannel returns nil after a refusal.
+func (m *multiplexer) openChannel(address, token string) *channel {
+	opened := newChannel(m, address)
+	opened.inputMutex.Lock()
+	defer opened.inputMutex.Unlock()
+	options := room.ClientOptions{Parameters: m.parameters, AdmitSocket: m.admitChannel}
+	options.DocumentID, _, _ = strings.Cut(address, "\x00")
+	options.Token = cmp.Or(token, options.Token)
+	failure := cmp.Or(m.parameterFailure, protocol.ValidateDocumentID(options.DocumentID))
+	if failure == nil && len(address) > maxAddressBytes {
+		failure = protocol.NewError(protocol.CodeInvalidDocumentID, "the name and session ID have %d bytes; the limit is %d", len(address), maxAddressBytes)
+	}
+	if failure == nil {
+		opened.client, failure = m.config.Rooms.OpenClient(m.conn.InputContext(), opened, options)
+	}
+	if failure != nil {
+		opened.cancel()
+		m.refuseOpen(opened, failure)
+		return nil
+	}
+	m.handovers.Add(1)
+	m.mutex.Lock()
+	m.channels[address] = opened
+	m.mutex.Unlock()
+	m.countChannel(opened, 1)
+	opened.start()
+	return opened
+}
+
+func (m *multiplexer) refuseOpen(refused *channel, failure *protocol.Error) {
+	m.config.CountError(failure)
+	m.recordRefusal(refused.address)
+	if failure.Retryable {
+		m.conn.CloseOutput(socket.CloseTryAgainLater, failure.Error())
+		return
+	}
+	m.conn.WaitForDrain()
+	refused.sendOwnMessage(yjs.MessageDenied, []byte(failure.Error()))
+}
+
+// admitChannel treats a document as the node treats a new connection.
+func (m *multiplexer) admitChannel(grant *auth.Grant) *protocol.Error {
+	if m.channelCount.Load() >= maxChannels {
+		return protocol.NewError(protocol.CodeTooManySessions, "the connection has reached its limit of %d documents", maxChannels)
+	}
+	if m.hasTenant {
+		return m.config.Gate.WaitForAdmission(m.conn.InputContext(), capacity.Arrival{}, admission.Read, 0)
+	}
+	failure := m.config.Hub.CheckConnectionShare(grant.Tenant())
+	if m.hasTenant = failure == nil; m.hasTenant {
+		m.conn.SetTenant(grant.Tenant())
+	}
+	return failure
+}
+
+func (m *multiplexer) countChannel(changed *channel, delta int64) {
+	m.conn.SetSessionCount(int(m.channelCount.Add(delta)))
+	if changed.client.IsWriter() {
+		m.writerCount.Add(delta)
+	}
+}
+
+func (m *multiplexer) removeChannel(removed *channel) {
+	m.mutex.Lock()
+	delete(m.channels, removed.address)
+	m.mutex.Unlock()
+	m.countChannel(removed, -1)
+}
+
+func (m *multiplexer) recordRefusal(address string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(address) <= maxAddressBytes && !slices.Contains(m.refusedAddresses, address) {
+		m.refusedAddresses = append(m.refusedAddresses[max(0, len(m.refusedAddresses)+1-maxRefusedAddresses):], address)
+	}
+}
+
+func (m *multiplexer) isRefused(address string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(address) > maxAddressBytes || slices.Contains(m.refusedAddresses, address)
+}
+
+func (m *multiplexer) listChannels() []*channel {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Collect(maps.Values(m.channels))
+}
+
+func (m *multiplexer) handleDrain() {
+	for _, open := range m.listChannels() {
+		open.client.HandleDrain()
+	}
+}
+
+// HandleEnd implements socket.Receiver. It answers a client's close frame only after every handover.
+func (m *multiplexer) HandleEnd(err error) {
+	for _, open := range m.listChannels() {
+		open.inputMutex.Lock()
+		open.leaveRoom()
+		open.inputMutex.Unlock()
+	}
+	m.handovers.Wait()
+	failure, _ := errors.AsType[*protocol.Error](err)
+	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
+		failure = protocol.NewError(protocol.CodeProtocolViolation, "%v", err)
+	}
+	if failure == nil {
+		m.conn.Close(socket.CloseNormal, "")
+		return
+	}
+	m.config.CountError(failure)
+	if failure.Retryable {
+		m.conn.Close(socket.CloseTryAgainLater, failure.Error())
+	} else {
+		m.conn.Close(yprotocol.GetTerminalCloseCode(failure), failure.Error())
+	}
+}

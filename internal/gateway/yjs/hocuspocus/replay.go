@@ -1,0 +1,99 @@
+package hocuspocus
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/socket"
+)
+
+const (
+	// maxClassifiedBytes bounds the updates and state vectors that isCounted decodes.
+	maxClassifiedBytes = 1 << 20
+	// idleInterval is the time without an update after which a reconnect disturbs no editor.
+	idleInterval = time.Second
+	resetReason  = "reconnect to reset the count of unsynced changes"
+)
+
+// replayWindow finds the messages that a client has queued while it was offline.
+//
+// The client sends them when it receives the WebSocket's first message, and then handles that message. By then it has
+// set its count of unsynced changes to 1, so an ack of a queued update would be taken for that of a later one, which may
+// not be stored. The first message is a sync step 1, so the queue ends directly before the first sync step 2:
+//
+//	sync step 1, counted updates, queued updates, sync step 2, counted updates
+type replayWindow struct {
+	state atomic.Int32
+	// hasRecentUpdate is cleared each idleInterval once isResetDue is set.
+	hasRecentUpdate, isResetDue atomic.Bool
+}
+
+// The states of a replayWindow, which only advance.
+const (
+	replayNotStarted int32 = iota
+	// replayPossible lasts from the first message to the client until an update is known to be queued.
+	replayPossible
+	replayInProgress
+	replayFinished
+)
+
+func (w *replayWindow) begin()  { w.state.CompareAndSwap(replayNotStarted, replayPossible) }
+func (w *replayWindow) finish() { w.state.Store(replayFinished) }
+
+func (w *replayWindow) isOpen() bool {
+	state := w.state.Load()
+	return state == replayPossible || state == replayInProgress
+}
+
+// isCounted reports whether the provider whose sync step 1 had vector waits for an ack of data, which is a valid update.
+// If that is unknown, it returns false, so the count is never too low.
+func (m *multiplexer) isCounted(data []byte, vector yjs.StateVector) bool {
+	if !m.replay.isOpen() {
+		return true
+	}
+	if vector != nil && len(data) <= maxClassifiedBytes {
+		if update := yjs.ParseValidUpdate(data); update.HasInsertions() {
+			isNew := bytes.Equal(update.SelectInsertions(vector).Encode(), update.SelectInsertions(nil).Encode())
+			if !isNew {
+				m.replay.state.Store(replayInProgress)
+			}
+			return isNew
+		}
+	}
+	// A deletion has no clock.
+	if m.replay.state.Load() != replayInProgress {
+		m.resetCountsWhenIdle()
+	}
+	return false
+}
+
+// handleClose precedes the end of a document that the client has closed. A queued message is from
+// a provider that was destroyed offline, and the one that has replaced it must open the document again.
+func (m *multiplexer) handleClose() {
+	if m.replay.isOpen() {
+		m.conn.CloseOutput(socket.CloseTryAgainLater, resetReason)
+	}
+}
+
+// resetCountsWhenIdle makes the client reconnect, which is the only way to correct a count that may be too high.
+func (m *multiplexer) resetCountsWhenIdle() {
+	if m.replay.isResetDue.CompareAndSwap(false, true) {
+		time.AfterFunc(idleInterval, m.checkIdle)
+	}
+}
+
+func (m *multiplexer) checkIdle() {
+	isIdle := !m.replay.hasRecentUpdate.Swap(false)
+	for _, open := range m.listChannels() {
+		open.mutex.Lock()
+		isIdle = isIdle && open.acks.isEmpty()
+		open.mutex.Unlock()
+	}
+	if isIdle {
+		m.conn.CloseOutput(socket.CloseTryAgainLater, resetReason)
+	} else if m.conn.Context().Err() == nil {
+		time.AfterFunc(idleInterval, m.checkIdle)
+	}
+}

@@ -1,0 +1,194 @@
+package hocuspocus
+
+import (
+	"context"
+	"unicode/utf8"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/yjs/room"
+)
+
+// maxDeferredMessages holds the requests for a renewal of awareness, and a keepalive.
+const maxDeferredMessages = 8
+
+var _ room.Transport = (*channel)(nil)
+
+var emptyUpdate = new(yjs.Update).Encode()
+
+func (c *channel) Context() context.Context      { return c.ctx }
+func (c *channel) InputContext() context.Context { return c.inputCtx }
+func (c *channel) EndInput()                     { c.cancelInput() }
+func (c *channel) IsShared() bool                { return c.multiplexer.channelCount.Load() > 1 }
+
+func (c *channel) isClosed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.phase == phaseClosed
+}
+
+// The next three methods affect the whole WebSocket, so they do nothing for a document that the client has closed.
+
+func (c *channel) DrainInput() {
+	if !c.isClosed() {
+		c.Conn.DrainInput()
+	}
+}
+
+func (c *channel) Close(code int, reason string) {
+	if !c.isClosed() {
+		c.Conn.Close(code, reason)
+	}
+}
+
+func (c *channel) CloseOutput(code int, reason string) {
+	if !c.isClosed() {
+		c.Conn.CloseOutput(code, reason)
+	}
+}
+
+func (c *channel) WaitUntilReceived() error {
+	c.multiplexer.receiptMutex.Lock()
+	defer c.multiplexer.receiptMutex.Unlock()
+	return c.Conn.WaitUntilReceived()
+}
+
+// Refuse makes the provider emit authenticationFailed, and then close.
+func (c *channel) Refuse(failure *protocol.Error) {
+	c.mutex.Lock()
+	wasClosed := c.phase == phaseClosed
+	c.phase = phaseClosed
+	c.mutex.Unlock()
+	if wasClosed {
+		return
+	}
+	c.EndInput()
+	go func() {
+		c.inputMutex.Lock()
+		defer c.inputMutex.Unlock()
+		if c.hasLeft {
+			return
+		}
+		// The provider may answer with a new token at once, which must find no channel.
+		c.multiplexer.config.CountError(failure)
+		c.multiplexer.recordRefusal(c.address)
+		c.leaveRoom()
+		c.sendOwnMessage(yjs.MessageDenied, []byte(failure.Error()))
+		c.sendOwnMessage(yjs.MessageClose, []byte(failure.Error()))
+	}()
+}
+
+func (c *channel) RequestToken() { c.SendMessage(yjs.MessageToken, nil, nil) }
+
+// SendBroadcast drops message if it is no text, or if the client is not reading fast enough.
+func (c *channel) SendBroadcast(message *wire.Broadcast) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.phase == phaseOpen && !c.IsCongested() && utf8.Valid(message.Data) {
+		c.sendOwnMessage(yjs.MessageStateless, message.Data)
+	}
+}
+
+func (c *channel) SendMessage(messageType yjs.MessageType, header, payload []byte) (isWritable bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.phase == phaseClosed:
+		return false
+	case messageType == yjs.MessageDenied: // The provider would take a warning for the end of its document.
+		return true
+	case c.phase == phaseLoading && messageType == yjs.MessageSyncStep1:
+		return c.greetClient(payload)
+	case c.phase != phaseOpen:
+		if len(c.deferred) < maxDeferredMessages || messageType == yjs.MessageSyncStep1 {
+			c.deferred = append(c.deferred, message{messageType, payload})
+		}
+		return true
+	case messageType == yjs.MessageSyncStep2:
+		return c.sendDownload(payload)
+	case header == nil:
+		return c.sendOwnMessage(messageType, payload)
+	default:
+		return c.SendDelivery(c.prefix, header, payload)
+	}
+}
+
+// start ends phaseOpening, in which the room may already have sent its sync step 1.
+func (c *channel) start() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.phase != phaseOpening {
+		return
+	}
+	c.phase = phaseLoading
+	for _, next := range c.deferred {
+		if next.messageType == yjs.MessageSyncStep1 {
+			c.greetClient(next.payload)
+			return
+		}
+	}
+}
+
+// greetClient sends the sync step 1 before any other message, as replayWindow needs. It requires mutex.
+func (c *channel) greetClient(vector []byte) (isWritable bool) {
+	scope := "readonly"
+	if c.client.IsWriter() {
+		scope = "read-write"
+	}
+	c.sendOwnMessage(yjs.MessageSyncStep1, vector)
+	isWritable = c.sendOwnMessage(yjs.MessageAuthenticated, []byte(scope))
+	for _, next := range c.deferred {
+		if next.messageType != yjs.MessageSyncStep1 {
+			isWritable = c.sendOwnMessage(next.messageType, next.payload)
+		}
+	}
+	c.phase, c.deferred = phaseOpen, nil
+	return isWritable
+}
+
+// sendDownload sends a sync step 2, which sets the provider's flag "synced". While the client may have offline
+// edits that are not stored, it is an ordinary update instead. It requires mutex.
+func (c *channel) sendDownload(update []byte) (isWritable bool) {
+	messageType := yjs.MessageSyncStep2
+	if c.acks.defersSync {
+		messageType = yjs.MessageUpdate
+	}
+	isWritable = c.sendOwnMessage(messageType, update)
+	c.acks.hasDownload = true
+	c.sendAcks()
+	return isWritable
+}
+
+func (c *channel) HandleAccepted(position uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.acks.accept(position)
+	c.sendAcks()
+}
+
+func (c *channel) HandleStored(position uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.acks.storedPosition = position
+	c.sendAcks()
+}
+
+// sendAcks requires mutex.
+func (c *channel) sendAcks() {
+	if c.phase != phaseOpen {
+		return
+	}
+	due := c.acks.takeDue()
+	for range due.count {
+		c.Send(c.prefix, yjs.EncodeHocuspocusHeader(yjs.MessageSyncStatus, 0))
+	}
+	if due.completesSync {
+		c.sendOwnMessage(yjs.MessageSyncStep2, emptyUpdate)
+	}
+}
+
+func (c *channel) sendOwnMessage(messageType yjs.MessageType, payload []byte) (isWritable bool) {
+	c.multiplexer.replay.begin()
+	return c.SendDelivery(c.prefix, yjs.EncodeHocuspocusHeader(messageType, len(payload)), payload)
+}

@@ -1,0 +1,114 @@
+package room
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/socket"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
+	"github.com/bivane/fabric/internal/security/auth"
+)
+
+// Client is a member of a room that uses the Hocuspocus protocol. Its methods run one at a time,
+// except for HandleDrain.
+type Client struct{ connection *connection }
+
+// ClientOptions describes what a Client opens.
+type ClientOptions struct {
+	DocumentID string
+	// Parameters has the token for the document.
+	yprotocol.Parameters
+	// AdmitSocket may refuse the client, once its token has been verified.
+	AdmitSocket func(*auth.Grant) *protocol.Error
+}
+
+// OpenClient adds a client to the room of its document. Unless it fails, Client.Leave must follow.
+func (h *Handler) OpenClient(ctx context.Context, transport Transport, options ClientOptions) (*Client, *protocol.Error) {
+	grant, failure := h.authorizeClient(ctx, options.Token, options.DocumentID)
+	if failure == nil {
+		failure = options.AdmitSocket(grant)
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	c := &connection{
+		handler: h, socket: transport, openedAt: time.Now(), identity: h.refusals.NewIdentity(options.DocumentID),
+		dialect: dialectHocuspocus, token: options.Token, isSingleProvider: options.IsSingleProvider,
+	}
+	c.openDocument(options.DocumentID, grant, options.KeepsDeleted)
+	return &Client{c}, nil
+}
+
+// IsWriter reports whether the client's updates are stored.
+func (client *Client) IsWriter() bool { return client.connection.appender != nil }
+
+// HandleMessage processes a message. A payload of up to socket.MaxBorrowedBytes is not retained.
+// After a failure, which it also reports to the Transport, it returns false.
+func (client *Client) HandleMessage(messageType yjs.MessageType, payload []byte) (isProcessed bool) {
+	c := client.connection
+	defer c.chargeMessage()
+	if failure := c.dispatchMessage(messageType, payload); failure != nil {
+		c.closeWithError(failure)
+		return false
+	}
+	return !c.isRefused.Load()
+}
+
+// ReportAccepted calls Transport.HandleAccepted, unless an update waits for its dependencies. The call then follows later.
+func (client *Client) ReportAccepted() {
+	s := client.connection.sequencer
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reportAccepted()
+}
+
+// IsStored reports whether the room has all of update.
+func (client *Client) IsStored(update []byte) bool {
+	missing, err := client.connection.subtractStored(update)
+	return err == nil && missing.IsEmpty()
+}
+
+// Broadcast sends a message to the document's other clients.
+func (client *Client) Broadcast(message *wire.Broadcast) {
+	c := client.connection
+	if failure := protocol.ValidateBroadcast(message.Data); failure != nil {
+		c.sendWarning(failure)
+	} else if !c.isRefused.Load() {
+		c.session.Broadcast(message)
+	}
+	c.chargeMessage()
+}
+
+// RefreshToken replaces the client's token. One with another subject or permission needs a new connection.
+func (client *Client) RefreshToken(token string) {
+	c := client.connection
+	if token == c.token {
+		return
+	}
+	grant, failure := c.handler.config.Verifier.Authorize(token, c.room.documentID, auth.Read)
+	switch {
+	case failure != nil:
+		c.closeWithError(cmp.Or(c.handler.config.CheckHealth(), failure))
+	case grant.Subject() != c.subject || grant.Allows(c.room.documentID, auth.Write) != client.IsWriter():
+		c.closeWithCode(socket.CloseTryAgainLater, protocol.NewError(protocol.CodeTokenExpired, "the new token has another subject or permission"))
+	default:
+		c.stopWatchingToken()
+		c.room.mutex.Lock()
+		c.token = token
+		c.room.mutex.Unlock()
+		c.watchToken(grant)
+	}
+}
+
+// Fail ends the client as a failure of its room would.
+func (client *Client) Fail(failure *protocol.Error) { client.connection.closeWithError(failure) }
+
+// HandleDrain follows socket.Options.OnDrain. It is safe on any goroutine.
+func (client *Client) HandleDrain() { client.connection.handleDrain() }
+
+// Leave follows the client's last message. It calls onHandover when the client's updates are stored or durably queued.
+func (client *Client) Leave(onHandover func()) { client.connection.leaveRoom(onHandover) }

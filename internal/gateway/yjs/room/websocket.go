@@ -1,0 +1,134 @@
+package room
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/gateway/upload"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
+	"github.com/bivane/fabric/internal/security/auth"
+)
+
+// websocket is the Transport of a y-websocket client. That protocol has no acks, broadcasts or token refresh.
+type websocket struct {
+	*socket.Conn
+	connection *connection
+}
+
+func (w *websocket) SendMessage(_ yjs.MessageType, header, payload []byte) (isWritable bool) {
+	return w.SendDelivery(header, payload)
+}
+
+func (w *websocket) Refuse(failure *protocol.Error) { go w.connection.refuseClient(failure) }
+
+func (*websocket) SendBroadcast(*wire.Broadcast) {}
+func (*websocket) RequestToken()                 {}
+func (*websocket) IsShared() bool                { return false }
+func (*websocket) HandleAccepted(uint64)         {}
+func (*websocket) HandleStored(uint64)           {}
+
+// ServeSocket serves the WebSocket handshake for a percent-encoded document ID.
+func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID string) {
+	c := &connection{handler: h, openedAt: time.Now(), identity: h.refusals.NewIdentity(escapedID)}
+	documentID, idFailure := httpapi.ParseDocumentID(escapedID)
+	if socket.HasStrayPercent(escapedID) {
+		idFailure = protocol.NewError(protocol.CodeInvalidDocumentID, "the room name is not percent-encoded; pass it through encodeURIComponent")
+	}
+	query, queryFailure := yprotocol.ParseParameters(r.URL.RawQuery)
+	c.hasTokenInURL, c.isSingleProvider = query.Token != "", query.IsSingleProvider
+	c.token = strings.Clone(cmp.Or(auth.GetBearerToken(r), query.Token))
+	var grant *auth.Grant
+	failure := cmp.Or(idFailure, queryFailure)
+	if failure == nil {
+		grant, failure = h.authorizeClient(r.Context(), c.token, documentID)
+	}
+	if failure == nil {
+		failure = h.config.Hub.CheckConnectionShare(grant.Tenant())
+	}
+	// A client sends updates as soon as the handshake succeeds, and a refused connection stores none. So a retryable refusal
+	// precedes the upgrade. A terminal one is a close code, because a browser cannot read the status of a handshake.
+	if failure.GetRetryable() {
+		h.config.CountError(failure)
+		problem.Write(w, failure)
+		return
+	}
+	conn, err := h.config.Hub.Upgrade(w, r, socket.Options{OnDrain: c.handleDrain, AcceptsAnySubprotocol: true, DrainsInput: true})
+	if err != nil {
+		return
+	}
+	transport := &websocket{conn, c}
+	if c.socket = transport; failure != nil {
+		c.closeWithError(failure)
+	} else {
+		conn.SetTenant(grant.Tenant())
+		c.openDocument(documentID, grant, query.KeepsDeleted)
+	}
+	conn.Serve(transport)
+}
+
+// HandleEnd implements socket.Receiver. It answers a client's close frame only after the handover, so after a
+// clean close no crash of the node loses the client's updates, unless the disk had no space for them.
+func (w *websocket) HandleEnd(err error) {
+	if c := w.connection; c.room == nil {
+		c.closeAfterEnd(err)
+	} else {
+		c.leaveRoom(func() { c.closeAfterEnd(err) })
+	}
+}
+
+func (c *connection) closeAfterEnd(err error) {
+	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
+		failure := newViolation(err)
+		c.closeWithCode(yprotocol.GetTerminalCloseCode(failure), failure)
+	} else if refusal, _ := errors.AsType[*protocol.Error](err); refusal.GetCode() == protocol.CodeOverloaded {
+		c.closeWithError(refusal)
+	} else {
+		c.closeWithError(nil)
+	}
+}
+
+// ReceiveMessage implements socket.Receiver.
+func (w *websocket) ReceiveMessage() error {
+	c := w.connection
+	data, err := w.ReadMessage(c.getMessageLimit())
+	switch {
+	case errors.Is(err, socket.ErrMessageTooLarge):
+		if c.appender != nil {
+			c.closeWithError(httpapi.ErrYjsUpdateTooLarge)
+		} else if !c.isRefused.Load() {
+			c.sendWarning(errReadOnly)
+		}
+		return w.DiscardMessage()
+	case err != nil:
+		return err
+	}
+	if messageType, payload, err := yjs.ParseMessage(data); err != nil {
+		c.closeWithError(newViolation(err))
+	} else if failure := c.dispatchMessage(messageType, payload); failure != nil {
+		c.closeWithError(failure)
+	}
+	c.chargeMessage()
+	return nil
+}
+
+func (c *connection) getMessageLimit() int {
+	switch {
+	case c.isRefused.Load():
+		return upload.ChunkBytes - 1 // A refused client cannot use the memory budget.
+	case c.appender == nil:
+		return MaxViewerMessageBytes
+	default:
+		return httpapi.MaxYjsUpdateBytes
+	}
+}
