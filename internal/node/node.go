@@ -34,6 +34,7 @@ import (
 	"github.com/bivane/fabric/internal/node/config"
 	"github.com/bivane/fabric/internal/node/eventloop"
 	"github.com/bivane/fabric/internal/node/fabric"
+	"github.com/bivane/fabric/internal/node/processors"
 	"github.com/bivane/fabric/internal/placement"
 	"github.com/bivane/fabric/internal/serving/mailbox"
 	"github.com/bivane/fabric/internal/storage"
@@ -148,6 +149,7 @@ func (n *node) serveUntil(ctx context.Context, loadPlatform PlatformLoader) erro
 	n.logger.Info("node started", "version", version.Get(), "failure_domain", n.self.FailureDomain,
 		"peer_address", n.self.Address, "client_url", n.config.ClientAdvertise, "admin_url", n.config.AdminAdvertise,
 		"max_connections", n.getMaxWebSockets())
+	go processors.Scale()
 	n.runPeriodicTasks(ctx, reloadRequests)
 	n.stopGracefully()
 	return nil

@@ -25,14 +25,16 @@ func Yield() {
 	defer pipePool.Put(pipe)
 	// None of these calls fails on an open pipe that holds at most one byte.
 	reader, _ := pipe[0].SyscallConn()
+	writer, _ := pipe[1].SyscallConn()
 	buffer, isWritten := make([]byte, 1), false
-	_ = reader.Read(func(uintptr) (isDone bool) {
-		if isDone, isWritten = isWritten, true; !isDone {
-			_, _ = pipe[1].Write(buffer)
+	_ = reader.Read(func(descriptor uintptr) (isDone bool) {
+		if isDone, isWritten = isWritten, true; isDone {
+			_, _ = Read(descriptor, buffer)
+		} else {
+			_ = writer.Control(func(descriptor uintptr) { _, _ = Write(descriptor, buffer) })
 		}
 		return isDone
 	})
-	_, _ = pipe[0].Read(buffer)
 }
 
 const minTimeSlice = 150 * time.Microsecond

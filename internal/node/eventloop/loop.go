@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -45,7 +46,8 @@ func New[A Alarm](newAlarm func(onExpiry func()) A) *Loop {
 	l.probe = NewInputProbe(newAlarm)
 	l.AnswerUnread = func(*wire.Frame) {}
 	l.watchdog = NewWatchdog(WatchdogConfig{
-		Admission: l.admission, Now: l.Now, GetCPUTime: getCPUTime, AnswerUnread: func(notice *wire.Frame) { l.AnswerUnread(notice) },
+		Admission: l.admission, Now: l.Now, GetCPUTime: nonblocking.GetCPUTime,
+		AnswerUnread: func(notice *wire.Frame) { l.AnswerUnread(notice) },
 		AfterFunc: func(delay time.Duration, callback func()) func() {
 			timer := time.AfterFunc(delay, callback)
 			return func() { timer.Stop() }

@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -112,10 +111,4 @@ func (w *Watchdog) scheduleCheck(now, delay time.Duration) {
 		all[index] = w.config.AfterFunc(delay+time.Duration(index)*timeouts.BusyProbeStep, check)
 	}
 	stops.Store(&all)
-}
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
