@@ -50,10 +50,12 @@ func (a *activeLinkMonitor) selectActiveLinks() {
 
 func (a *activeLinkMonitor) probeSilentLinks() {
 	for _, active := range a.links {
-		if c := active.connection; c == c.peer.control && a.manager.env.Clock.Now()-c.received.at >= active.maxSilence {
+		c := active.connection
+		remaining := c.received.at + active.maxSilence - a.manager.env.Clock.Now()
+		if c == c.peer.control && remaining <= 0 {
 			c.peer.Probe()
 			c.peer.monitor.Detector.CountMissingFrames(c.received.at + active.maxSilence/silentGapCount)
 		}
-		a.timer.RunWithin(activeCheckInterval)
+		a.timer.RunWithin(max(remaining, activeCheckInterval))
 	}
 }
