@@ -1,6 +1,7 @@
 package native
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,10 +30,16 @@ const (
 	minRequestShareCount = 4
 )
 
+// idleHeartbeat has a nonce that no library's Ping reaches. With 0, a client would assume that a transfer is in progress.
+var idleHeartbeat = protocol.AppendToFrame(nil, &protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{
+	Pong: &protocol.Pong{Nonce: math.MaxInt32, KeepaliveMs: uint32(capacity.ShortKeepalive.Milliseconds())},
+}})
+
 // busyState is what a connection has told its client of the node's load. None of it uses the event loop.
 type busyState struct {
 	// awaitedCount counts the Opens, Appends and Requests without an answer.
 	awaitedCount atomic.Int64
+	keepalive    capacity.KeepaliveState
 
 	mutex sync.Mutex
 	// isNotifying is set while a timer for repeatNotice is pending.
@@ -125,13 +132,23 @@ func (c *connection) repeatNotice() {
 	time.AfterFunc(time.Until(c.busy.noticeDueAt), c.repeatNotice)
 }
 
+// SendHeartbeat implements capacity.HeartbeatRecipient.
+func (c *connection) SendHeartbeat() bool {
+	if c.socket.Context().Err() != nil || c.config.CheckHealth() != nil || c.config.Gate.IsBusy() {
+		return false
+	}
+	c.socket.Enqueue(idleHeartbeat)
+	c.socket.FlushUnlessHung()
+	return true
+}
+
 func (c *connection) handlePing(nonce uint32) {
 	if c.closeIfUnhealthy() {
 		return
 	}
 	pong, isBusy := &protocol.Pong{Nonce: nonce}, c.config.Gate.IsBusy()
 	if !isBusy {
-		pong.KeepaliveMs = uint32(c.keepalives.ChooseInterval(time.Now(), c.busy.editedAt).Milliseconds())
+		pong.KeepaliveMs = uint32(c.keepalives.HandlePing(c, &c.busy.keepalive, c.busy.editedAt).Milliseconds())
 	}
 	sendPong := func() {
 		c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: pong}})
