@@ -56,6 +56,7 @@ func (a *activeLinkMonitor) probeSilentLinks() {
 			c.peer.Probe()
 			c.peer.monitor.Detector.CountMissingFrames(c.received.at + active.maxSilence/silentGapCount)
 		}
-		a.timer.RunWithin(max(remaining, activeCheckInterval))
+		// The checks before the silence can be due would only wake the node.
+		a.timer.RunWithin(max(1, (remaining+activeCheckInterval-1)/activeCheckInterval) * activeCheckInterval)
 	}
 }
