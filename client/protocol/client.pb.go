@@ -4484,7 +4484,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1b\n" +
 	"\tstored_at\x18\x03 \x03(\tR\bstoredAt\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x04 \x01(\x04R\thistoryId\"\x85\x02\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\"\x8d\x02\n" +
 	"\x04Page\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4495,7 +4495,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"history_id\x18\x06 \x01(\x04R\thistoryId\x12$\n" +
 	"\vinvalid_seq\x18\a \x01(\x04H\x00R\n" +
 	"invalidSeq\x88\x01\x01B\x0e\n" +
-	"\f_invalid_seqJ\x04\b\v\x10\x10\"0\n" +
+	"\f_invalid_seqJ\x04\b\v\x10\x10J\x06\b\xf4\x03\x10\xf5\x03\"0\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x9b\x01\n" +
