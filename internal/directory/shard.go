@@ -161,9 +161,8 @@ func (s *Shard) Apply(entry *wire.Entry) {
 	} else {
 		command := disk.Decode[wire.ShardCommand](entry.Data)
 		s.applying = stamp{position: entry.Index, timeMs: command.TimeMs}
-		registered = s.applyCommand(command)
-		for _, summary := range command.Summaries {
-			s.applySummary(summary)
+		if registered = s.applyCommand(command); command.IsResolved {
+			s.replica.LimitReplay(1)
 		}
 	}
 	if first, last := s.replica.AppliedRange(); last-first >= 2*retainedEntryCount {
@@ -190,6 +189,16 @@ func (s *Shard) NotifyApplied() {
 }
 
 func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Record) {
+	if command.IsResolved {
+		return s.applyResolved(command)
+	}
+	for _, summary := range command.Summaries {
+		stored := s.FindSummary(summary.DocumentId)
+		// An entry that is applied again has no effect.
+		if merged := mergeSummary(stored, summary); merged != nil && stored.GetPosition() <= s.applying.position {
+			s.storeSummary(merged, stored.GetPosition())
+		}
+	}
 	for _, update := range command.Updates {
 		if command.UsesLineage {
 			s.applyUpdate(update)
@@ -207,7 +216,7 @@ func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Recor
 		}
 	}
 	if group := command.Create; group != nil {
-		_, isAborted := s.replica.Values().Get(makeAbortName(group))
+		isAborted := s.isAborted(group)
 		registered = s.FindRecord(group.Key)
 		// A compare-and-set, in which the zero version stands for a free name.
 		if location.VersionOf(registered) == location.VersionOf(command.Replaced) && !isAborted {
@@ -247,6 +256,11 @@ func (s *Shard) storeRecord(group *wire.KeyedRecord, previous *wire.Record) {
 		s.recordCount++
 		s.replica.Values().Set(countName, binary.AppendUvarint(nil, s.recordCount))
 	}
+}
+
+func (s *Shard) isAborted(group *wire.KeyedRecord) bool {
+	_, found := s.replica.Values().Get(makeAbortName(group))
+	return found
 }
 
 func makeAbortName(group *wire.KeyedRecord) string {

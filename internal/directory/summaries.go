@@ -67,12 +67,12 @@ func (s *Shard) FindSummary(documentID string) *wire.Summary {
 // HistoryID changes with each revival of the shard, which may have lost summaries and then uses their positions again.
 func (s *Shard) HistoryID() uint64 { return location.GetHistoryID(s.replica.Configuration()) }
 
-// storeSummary gives summary the position of the entry that is being applied. previous may be nil.
-func (s *Shard) storeSummary(summary, previous *wire.Summary) {
+// storeSummary gives summary the position of the entry that is being applied. previousPosition is 0 if the document has none.
+func (s *Shard) storeSummary(summary *wire.Summary, previousPosition uint64) {
 	values, documentID := s.replica.Values(), summary.DocumentId
 	for _, index := range []string{changePrefix, getSegmentIndex(documentID)} {
-		if previous != nil {
-			values.Delete(makeChangeName(index, previous.Position, documentID))
+		if previousPosition != 0 {
+			values.Delete(makeChangeName(index, previousPosition, documentID))
 		}
 		values.Set(makeChangeName(index, s.applying.position, documentID), nil)
 	}
@@ -97,27 +97,24 @@ func (s *Shard) summarizeRegistration(group *wire.KeyedRecord, previous *wire.Re
 	if stored.GetHistoryId() == historyID {
 		summary.Seq = stored.Seq
 	}
-	s.storeSummary(summary, stored)
+	s.storeSummary(summary, stored.GetPosition())
 }
 
-// applySummary depends only on the stored summary, so an entry that is applied again has no effect.
-func (s *Shard) applySummary(summary *wire.Summary) {
-	stored := s.FindSummary(summary.DocumentId)
+// mergeSummary returns what replaces stored, which may be nil, when summary is published. It returns nil if nothing does.
+func mergeSummary(stored, summary *wire.Summary) (merged *wire.Summary) {
 	switch {
 	case stored == nil:
-	case stored.Position > s.applying.position || stored.Deleted || stored.HistoryId != summary.HistoryId:
-		return
+		merged = summary.CloneVT()
+	case stored.Deleted || stored.HistoryId != summary.HistoryId:
 	case summary.LogIndex > stored.LogIndex:
-		summary.UpdatedMs = cmp.Or(summary.UpdatedMs, stored.UpdatedMs)
-		summary.VerifiedHistoryId = cmp.Or(summary.VerifiedHistoryId, stored.VerifiedHistoryId)
+		merged = summary.CloneVT()
+		merged.UpdatedMs = cmp.Or(summary.UpdatedMs, stored.UpdatedMs)
+		merged.VerifiedHistoryId = cmp.Or(summary.VerifiedHistoryId, stored.VerifiedHistoryId)
 	case summary.VerifiedHistoryId != 0 && summary.VerifiedHistoryId != stored.VerifiedHistoryId:
-		verifiedHistoryID := summary.VerifiedHistoryId
-		summary = stored.CloneVT()
-		summary.VerifiedHistoryId = verifiedHistoryID
-	default:
-		return
+		merged = stored.CloneVT()
+		merged.VerifiedHistoryId = summary.VerifiedHistoryId
 	}
-	s.storeSummary(summary, stored)
+	return merged
 }
 
 // ListDocuments returns the next live documents that request selects.

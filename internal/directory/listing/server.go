@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // commitDelay lets the summaries of many nodes share an entry, and the entries of a node's shards share frames and a sync.
@@ -20,23 +21,31 @@ type Server struct {
 	// batches has at most one for each shard.
 	batches []*batch
 	timer   *host.Timer
+	// While isProposing is set, an event is pending for the first dueCount batches.
+	dueCount    int
+	isProposing bool
 }
 
-// batch holds the summaries that a shard has yet to propose.
+// batch holds the requests that a shard has yet to propose.
 type batch struct {
-	replica *replication.Replica
-	command wire.ShardCommand
-	replies []func(*wire.Error)
+	replica      *replication.Replica
+	requests     []publishRequest
+	summaryCount int
+}
+
+type publishRequest struct {
+	summaries []*wire.Summary
+	reply     func(*wire.Response)
+	page      *wire.SummaryPage
 }
 
 // NewServer returns an idle server.
 func NewServer(dependencies Dependencies) *Server {
 	s := &Server{Dependencies: dependencies}
 	s.timer = s.Env.Clock.NewTimer(func() {
-		batches := s.batches
-		s.batches = nil
-		for _, due := range batches {
-			due.propose()
+		if !s.isProposing {
+			s.dueCount, s.isProposing = len(s.batches), true
+			s.proposeNextBatch()
 		}
 	})
 	return s
@@ -45,7 +54,7 @@ func NewServer(dependencies Dependencies) *Server {
 // ServeRequest takes a request whose operation is PublishSummaries, ListDocuments or ReadChanges. replica owns shard.
 func (s *Server) ServeRequest(replica *replication.Replica, shard *directory.Shard, request *wire.Request, reply func(*wire.Response)) {
 	if publish := request.GetPublishSummaries(); publish != nil {
-		s.acceptSummaries(replica, shard, publish.Summaries, reply)
+		s.commitSummaries(replica, publish.Summaries, reply)
 	} else if failure := s.CheckShard(replica.Key()); failure != nil {
 		reply(&wire.Response{Error: failure})
 	} else if list := request.GetListDocuments(); list != nil {
@@ -55,10 +64,53 @@ func (s *Server) ServeRequest(replica *replication.Replica, shard *directory.Sha
 	}
 }
 
-func (s *Server) acceptSummaries(replica *replication.Replica, shard *directory.Shard, summaries []*wire.Summary, reply func(*wire.Response)) {
-	var accepted []*wire.Summary
-	page := &wire.SummaryPage{}
-	for _, summary := range summaries {
+func (s *Server) commitSummaries(replica *replication.Replica, summaries []*wire.Summary, reply func(*wire.Response)) {
+	index := slices.IndexFunc(s.batches, func(waiting *batch) bool { return waiting.replica == replica })
+	if index < 0 {
+		index, s.batches = len(s.batches), append(s.batches, &batch{replica: replica})
+	} else if full := s.batches[index]; full.summaryCount+len(summaries) > directory.MaxSummaryCount {
+		s.batches[index] = &batch{replica: replica}
+		defer full.propose()
+	}
+	open := s.batches[index]
+	open.requests = append(open.requests, publishRequest{summaries, reply, &wire.SummaryPage{}})
+	open.summaryCount += len(summaries)
+	s.timer.RunWithin(commitDelay)
+}
+
+// proposeNextBatch takes one event for each batch, because each summary costs a read of the store.
+func (s *Server) proposeNextBatch() {
+	if s.dueCount > 0 {
+		due := s.batches[0]
+		s.batches[0], s.batches, s.dueCount = nil, s.batches[1:], s.dueCount-1
+		due.propose()
+		s.Env.Admission.Post(admission.Background, s.proposeNextBatch)
+	} else if s.isProposing = false; len(s.batches) > 0 {
+		s.timer.RunWithin(commitDelay)
+	}
+}
+
+// propose reads the stored summaries in the turn in which the shard resolves the command, whose reads then hit the cache.
+func (b *batch) propose() {
+	reply := func(response *wire.Response) {
+		for _, request := range b.requests {
+			request.reply(&wire.Response{Error: response.Error.CloneVT(), SummaryPage: request.page})
+		}
+	}
+	if !b.replica.IsOwner() || !b.replica.IsInService() || !b.replica.TryRead(func() {
+		shard, command := b.replica.StateMachine().(*directory.Shard), &wire.ShardCommand{}
+		for _, request := range b.requests {
+			command.Summaries = request.appendAccepted(command.Summaries, shard)
+		}
+		shard.Write(command, reply)
+	}) {
+		reply(replication.NewRedirect())
+	}
+}
+
+// appendAccepted appends the summaries that change shard, and notes those of another history in the page.
+func (r publishRequest) appendAccepted(accepted []*wire.Summary, shard *directory.Shard) []*wire.Summary {
+	for _, summary := range r.summaries {
 		stored := shard.FindSummary(summary.DocumentId)
 		historyID := stored.GetHistoryId()
 		if stored == nil {
@@ -68,38 +120,11 @@ func (s *Server) acceptSummaries(replica *replication.Replica, shard *directory.
 		}
 		switch {
 		case historyID != summary.HistoryId:
-			page.RefusedIds = append(page.RefusedIds, summary.DocumentId)
-		case stored == nil || stored.LogIndex < summary.LogIndex && (stored.Seq != summary.Seq || stored.SizeBytes != summary.SizeBytes):
+			r.page.RefusedIds = append(r.page.RefusedIds, summary.DocumentId)
+		case stored == nil || summary.VerifiedHistoryId != 0 ||
+			stored.LogIndex < summary.LogIndex && (stored.Seq != summary.Seq || stored.SizeBytes != summary.SizeBytes):
 			accepted = append(accepted, summary)
 		}
 	}
-	if len(accepted) == 0 {
-		reply(&wire.Response{SummaryPage: page})
-		return
-	}
-	s.commitSummaries(replica, accepted, func(failure *wire.Error) { reply(&wire.Response{Error: failure, SummaryPage: page}) })
-}
-
-func (s *Server) commitSummaries(replica *replication.Replica, summaries []*wire.Summary, done func(*wire.Error)) {
-	index := slices.IndexFunc(s.batches, func(waiting *batch) bool { return waiting.replica == replica })
-	if index < 0 {
-		index, s.batches = len(s.batches), append(s.batches, &batch{replica: replica})
-	} else if full := s.batches[index]; len(full.command.Summaries)+len(summaries) > directory.MaxSummaryCount {
-		s.batches[index] = &batch{replica: replica}
-		defer full.propose()
-	}
-	open := s.batches[index]
-	open.command.Summaries, open.replies = append(open.command.Summaries, summaries...), append(open.replies, done)
-	s.timer.RunWithin(commitDelay)
-}
-
-func (b *batch) propose() {
-	reply := func(response *wire.Response) {
-		for _, done := range b.replies {
-			done(response.Error.CloneVT())
-		}
-	}
-	if !b.replica.IsOwner() || !b.replica.IsInService() || !b.replica.TryRead(func() { b.replica.StateMachine().(*directory.Shard).Write(&b.command, reply) }) {
-		reply(replication.NewRedirect())
-	}
+	return accepted
 }

@@ -85,8 +85,8 @@ func (v *verification) verifySummary(stored *wire.Summary, shardHistoryID uint64
 			return
 		}
 		summaries[0].VerifiedHistoryId = shardHistoryID
-		v.commitSummaries(v.replica, summaries, func(failure *wire.Error) {
-			v.hasFailure = v.hasFailure || failure != nil
+		v.commitSummaries(v.replica, summaries, func(response *wire.Response) {
+			v.hasFailure = v.hasFailure || response.Error != nil || len(response.SummaryPage.RefusedIds) > 0
 			done()
 		})
 	})

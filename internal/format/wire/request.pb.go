@@ -2405,6 +2405,9 @@ type ShardCommand struct {
 	Summaries []*Summary `protobuf:"bytes,18,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	// Set by the owner: the command has only updates, and each replaces the record that the log before it registers.
 	IsVerified bool `protobuf:"varint,240,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	// Set by the owner, for the state after the log before the command: the command has only create, whose key is free and whose group
+	// is not aborted, or only summaries, each of which is to be stored and has the position of the one that it replaces, or 0.
+	IsResolved bool `protobuf:"varint,420,opt,name=is_resolved,json=isResolved,proto3" json:"is_resolved,omitempty"`
 	// From cluster version 5 on. It replaces the registration of an earlier stop of its node.
 	Stop          *StopRegistration `protobuf:"bytes,200,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2500,6 +2503,13 @@ func (x *ShardCommand) GetSummaries() []*Summary {
 func (x *ShardCommand) GetIsVerified() bool {
 	if x != nil {
 		return x.IsVerified
+	}
+	return false
+}
+
+func (x *ShardCommand) GetIsResolved() bool {
+	if x != nil {
+		return x.IsResolved
 	}
 	return false
 }
@@ -4692,7 +4702,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bRelocate\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x126\n" +
-	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xd4\x03\n" +
+	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xf6\x03\n" +
 	"\fShardCommand\x123\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06create\x121\n" +
 	"\x05abort\x18\x02 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x05abort\x125\n" +
@@ -4703,7 +4713,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\atime_ms\x18\x11 \x01(\x03R\x06timeMs\x125\n" +
 	"\tsummaries\x18\x12 \x03(\v2\x17.bivane.wire.v1.SummaryR\tsummaries\x12 \n" +
 	"\vis_verified\x18\xf0\x01 \x01(\bR\n" +
-	"isVerified\x125\n" +
+	"isVerified\x12 \n" +
+	"\vis_resolved\x18\xa4\x03 \x01(\bR\n" +
+	"isResolved\x125\n" +
 	"\x04stop\x18\xc8\x01 \x01(\v2 .bivane.wire.v1.StopRegistrationR\x04stop\"|\n" +
 	"\x10StopRegistration\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x1f\n" +

@@ -737,6 +737,7 @@ func (m *ShardCommand) CloneVT() *ShardCommand {
 	r.UsesLineage = m.UsesLineage
 	r.TimeMs = m.TimeMs
 	r.IsVerified = m.IsVerified
+	r.IsResolved = m.IsResolved
 	r.Stop = m.Stop.CloneVT()
 	if rhs := m.Updates; rhs != nil {
 		tmpContainer := make([]*KeyedRecord, len(rhs))
@@ -3379,6 +3380,18 @@ func (m *ShardCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsResolved {
+		i--
+		if m.IsResolved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsVerified {
 		i--
@@ -6225,6 +6238,9 @@ func (m *ShardCommand) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsVerified {
+		n += 3
+	}
+	if m.IsResolved {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -11769,6 +11785,26 @@ func (m *ShardCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsVerified = bool(v != 0)
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsResolved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsResolved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
