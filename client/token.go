@@ -13,8 +13,8 @@ import (
 )
 
 // maxTokenAttempts is how many tokens in a row may be refused with a code. A saved token is invalid
-// after a key rotation. An application's cache may return an expired one for a few more seconds.
-var maxTokenAttempts = map[string]int{protocol.CodeTokenInvalid: 2, protocol.CodeTokenExpired: 5}
+// after a key rotation or a revocation. An application's cache may return an expired one for a few more seconds.
+var maxTokenAttempts = map[string]int{protocol.CodeTokenInvalid: 2, protocol.CodeTokenRevoked: 2, protocol.CodeTokenExpired: 5}
 
 // credential is the token of a session.
 type credential struct {
@@ -52,7 +52,7 @@ func (r *tokenRefusals) handleRefusal(conn *connection, token string, failure *E
 
 // isTokenRefusal reports whether failure, if it answers an Open, means that the node has not accepted that Open.
 func isTokenRefusal(failure *Error) bool {
-	return slices.Contains([]string{protocol.CodeTokenMissing, protocol.CodeTokenInvalid, protocol.CodePermissionDenied}, failure.Code)
+	return slices.Contains([]string{protocol.CodeTokenMissing, protocol.CodeTokenInvalid, protocol.CodeTokenRevoked, protocol.CodePermissionDenied}, failure.Code)
 }
 
 // readClaims returns the unverified claims of token, and none if it is not a JWT.

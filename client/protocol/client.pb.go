@@ -2496,6 +2496,7 @@ type Request struct {
 	//	*Request_ReadChanges
 	//	*Request_ListVersions
 	//	*Request_Copy
+	//	*Request_Revoke
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2651,6 +2652,15 @@ func (x *Request) GetCopy() *Copy {
 	return nil
 }
 
+func (x *Request) GetRevoke() *Revoke {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -2709,6 +2719,11 @@ type Request_Copy struct {
 	Copy *Copy `protobuf:"bytes,341,opt,name=copy,proto3,oneof"`
 }
 
+type Request_Revoke struct {
+	// document_id is a prefix, which may be empty. Needs "admin" on that prefix.
+	Revoke *Revoke `protobuf:"bytes,520,opt,name=revoke,proto3,oneof"`
+}
+
 func (*Request_Read) isRequest_Operation() {}
 
 func (*Request_Create) isRequest_Operation() {}
@@ -2731,6 +2746,53 @@ func (*Request_ListVersions) isRequest_Operation() {}
 
 func (*Request_Copy) isRequest_Operation() {}
 
+func (*Request_Revoke) isRequest_Operation() {}
+
+// Revoke ends the sessions of a subject under the prefix, and refuses there the tokens that it has been issued so far.
+type Revoke struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoke) Reset() {
+	*x = Revoke{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoke) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoke) ProtoMessage() {}
+
+func (x *Revoke) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
+func (*Revoke) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Revoke) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 // ListDocuments asks for the next documents that the prefix covers, in the order of their IDs' UTF-8 bytes.
 type ListDocuments struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2744,7 +2806,7 @@ type ListDocuments struct {
 
 func (x *ListDocuments) Reset() {
 	*x = ListDocuments{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2818,7 @@ func (x *ListDocuments) String() string {
 func (*ListDocuments) ProtoMessage() {}
 
 func (x *ListDocuments) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2831,7 @@ func (x *ListDocuments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDocuments.ProtoReflect.Descriptor instead.
 func (*ListDocuments) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListDocuments) GetAfter() string {
@@ -2797,7 +2859,7 @@ type DocumentList struct {
 
 func (x *DocumentList) Reset() {
 	*x = DocumentList{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2871,7 @@ func (x *DocumentList) String() string {
 func (*DocumentList) ProtoMessage() {}
 
 func (x *DocumentList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2884,7 @@ func (x *DocumentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentList.ProtoReflect.Descriptor instead.
 func (*DocumentList) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DocumentList) GetDocuments() []*ListedDocument {
@@ -2853,7 +2915,7 @@ type ListedDocument struct {
 
 func (x *ListedDocument) Reset() {
 	*x = ListedDocument{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2927,7 @@ func (x *ListedDocument) String() string {
 func (*ListedDocument) ProtoMessage() {}
 
 func (x *ListedDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2940,7 @@ func (x *ListedDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedDocument.ProtoReflect.Descriptor instead.
 func (*ListedDocument) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListedDocument) GetId() string {
@@ -2920,7 +2982,7 @@ type ReadChanges struct {
 
 func (x *ReadChanges) Reset() {
 	*x = ReadChanges{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +2994,7 @@ func (x *ReadChanges) String() string {
 func (*ReadChanges) ProtoMessage() {}
 
 func (x *ReadChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3007,7 @@ func (x *ReadChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChanges.ProtoReflect.Descriptor instead.
 func (*ReadChanges) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadChanges) GetCursor() string {
@@ -2968,7 +3030,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3042,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3055,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -3030,7 +3092,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3104,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3117,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Change) GetId() string {
@@ -3105,7 +3167,7 @@ type StoreYjsUpdate struct {
 
 func (x *StoreYjsUpdate) Reset() {
 	*x = StoreYjsUpdate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3179,7 @@ func (x *StoreYjsUpdate) String() string {
 func (*StoreYjsUpdate) ProtoMessage() {}
 
 func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3192,7 @@ func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreYjsUpdate.ProtoReflect.Descriptor instead.
 func (*StoreYjsUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoreYjsUpdate) GetHistoryId() uint64 {
@@ -3170,7 +3232,7 @@ type CompactYjsDocument struct {
 
 func (x *CompactYjsDocument) Reset() {
 	*x = CompactYjsDocument{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3244,7 @@ func (x *CompactYjsDocument) String() string {
 func (*CompactYjsDocument) ProtoMessage() {}
 
 func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3257,7 @@ func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactYjsDocument.ProtoReflect.Descriptor instead.
 func (*CompactYjsDocument) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
 }
 
 // Read is a linearizable read of one page.
@@ -3219,7 +3281,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3293,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3306,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -3302,7 +3364,7 @@ type ListVersions struct {
 
 func (x *ListVersions) Reset() {
 	*x = ListVersions{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3376,7 @@ func (x *ListVersions) String() string {
 func (*ListVersions) ProtoMessage() {}
 
 func (x *ListVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3389,7 @@ func (x *ListVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
 func (*ListVersions) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListVersions) GetBefore() uint64 {
@@ -3355,7 +3417,7 @@ type VersionPage struct {
 
 func (x *VersionPage) Reset() {
 	*x = VersionPage{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3429,7 @@ func (x *VersionPage) String() string {
 func (*VersionPage) ProtoMessage() {}
 
 func (x *VersionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3442,7 @@ func (x *VersionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
 func (*VersionPage) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VersionPage) GetVersions() []*Version {
@@ -3411,7 +3473,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3485,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3498,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Version) GetSeq() uint64 {
@@ -3473,7 +3535,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3547,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3560,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Copy) GetSourceId() string {
@@ -3536,7 +3598,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3610,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3623,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Create) GetGeneratesId() bool {
@@ -3587,7 +3649,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3661,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3674,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
 }
 
 // Move moves the document to a site.
@@ -3626,7 +3688,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3638,7 +3700,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +3713,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Move) GetSite() string {
@@ -3681,7 +3743,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3755,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3768,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Fence) GetCount() uint64 {
@@ -3732,7 +3794,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +3806,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3819,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
 }
 
 // Response answers a Request.
@@ -3786,7 +3848,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +3860,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +3873,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Response) GetError() *Error {
@@ -3912,7 +3974,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +3986,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +3999,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{47}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Location) GetOwner() string {
@@ -4010,7 +4072,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4084,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4097,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{48}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Replica) GetSite() string {
@@ -4079,7 +4141,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4091,7 +4153,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4104,7 +4166,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{49}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Ping) GetNonce() uint32 {
@@ -4128,7 +4190,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4202,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4215,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{50}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Pong) GetNonce() uint32 {
@@ -4189,7 +4251,7 @@ type Busy struct {
 
 func (x *Busy) Reset() {
 	*x = Busy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4263,7 @@ func (x *Busy) String() string {
 func (*Busy) ProtoMessage() {}
 
 func (x *Busy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4276,7 @@ func (x *Busy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busy.ProtoReflect.Descriptor instead.
 func (*Busy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{51}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Busy) GetDurationMs() uint32 {
@@ -4250,7 +4312,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4262,7 +4324,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4275,7 +4337,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{52}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Error) GetCode() string {
@@ -4524,7 +4586,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\rTokenExpiring\"$\n" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\a\n" +
-	"\x05Close\"\xf2\x05\n" +
+	"\x05Close\"\xa7\x06\n" +
 	"\aRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x14\n" +
@@ -4539,8 +4601,11 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x0elist_documents\x18\x14 \x01(\v2\x1f.bivane.client.v1.ListDocumentsH\x00R\rlistDocuments\x12B\n" +
 	"\fread_changes\x18\x15 \x01(\v2\x1d.bivane.client.v1.ReadChangesH\x00R\vreadChanges\x12F\n" +
 	"\rlist_versions\x18\xd4\x02 \x01(\v2\x1e.bivane.client.v1.ListVersionsH\x00R\flistVersions\x12-\n" +
-	"\x04copy\x18\xd5\x02 \x01(\v2\x16.bivane.client.v1.CopyH\x00R\x04copyB\v\n" +
-	"\toperation\";\n" +
+	"\x04copy\x18\xd5\x02 \x01(\v2\x16.bivane.client.v1.CopyH\x00R\x04copy\x123\n" +
+	"\x06revoke\x18\x88\x04 \x01(\v2\x18.bivane.client.v1.RevokeH\x00R\x06revokeB\v\n" +
+	"\toperation\"\"\n" +
+	"\x06Revoke\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\";\n" +
 	"\rListDocuments\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"b\n" +
@@ -4684,7 +4749,7 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_client_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_bivane_client_v1_client_proto_goTypes = []any{
 	(StandbyWarning)(0),        // 0: bivane.client.v1.StandbyWarning
 	(*ClientFrame)(nil),        // 1: bivane.client.v1.ClientFrame
@@ -4715,31 +4780,32 @@ var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*RefreshToken)(nil),       // 26: bivane.client.v1.RefreshToken
 	(*Close)(nil),              // 27: bivane.client.v1.Close
 	(*Request)(nil),            // 28: bivane.client.v1.Request
-	(*ListDocuments)(nil),      // 29: bivane.client.v1.ListDocuments
-	(*DocumentList)(nil),       // 30: bivane.client.v1.DocumentList
-	(*ListedDocument)(nil),     // 31: bivane.client.v1.ListedDocument
-	(*ReadChanges)(nil),        // 32: bivane.client.v1.ReadChanges
-	(*ChangePage)(nil),         // 33: bivane.client.v1.ChangePage
-	(*Change)(nil),             // 34: bivane.client.v1.Change
-	(*StoreYjsUpdate)(nil),     // 35: bivane.client.v1.StoreYjsUpdate
-	(*CompactYjsDocument)(nil), // 36: bivane.client.v1.CompactYjsDocument
-	(*Read)(nil),               // 37: bivane.client.v1.Read
-	(*ListVersions)(nil),       // 38: bivane.client.v1.ListVersions
-	(*VersionPage)(nil),        // 39: bivane.client.v1.VersionPage
-	(*Version)(nil),            // 40: bivane.client.v1.Version
-	(*Copy)(nil),               // 41: bivane.client.v1.Copy
-	(*Create)(nil),             // 42: bivane.client.v1.Create
-	(*Locate)(nil),             // 43: bivane.client.v1.Locate
-	(*Move)(nil),               // 44: bivane.client.v1.Move
-	(*Fence)(nil),              // 45: bivane.client.v1.Fence
-	(*Delete)(nil),             // 46: bivane.client.v1.Delete
-	(*Response)(nil),           // 47: bivane.client.v1.Response
-	(*Location)(nil),           // 48: bivane.client.v1.Location
-	(*Replica)(nil),            // 49: bivane.client.v1.Replica
-	(*Ping)(nil),               // 50: bivane.client.v1.Ping
-	(*Pong)(nil),               // 51: bivane.client.v1.Pong
-	(*Busy)(nil),               // 52: bivane.client.v1.Busy
-	(*Error)(nil),              // 53: bivane.client.v1.Error
+	(*Revoke)(nil),             // 29: bivane.client.v1.Revoke
+	(*ListDocuments)(nil),      // 30: bivane.client.v1.ListDocuments
+	(*DocumentList)(nil),       // 31: bivane.client.v1.DocumentList
+	(*ListedDocument)(nil),     // 32: bivane.client.v1.ListedDocument
+	(*ReadChanges)(nil),        // 33: bivane.client.v1.ReadChanges
+	(*ChangePage)(nil),         // 34: bivane.client.v1.ChangePage
+	(*Change)(nil),             // 35: bivane.client.v1.Change
+	(*StoreYjsUpdate)(nil),     // 36: bivane.client.v1.StoreYjsUpdate
+	(*CompactYjsDocument)(nil), // 37: bivane.client.v1.CompactYjsDocument
+	(*Read)(nil),               // 38: bivane.client.v1.Read
+	(*ListVersions)(nil),       // 39: bivane.client.v1.ListVersions
+	(*VersionPage)(nil),        // 40: bivane.client.v1.VersionPage
+	(*Version)(nil),            // 41: bivane.client.v1.Version
+	(*Copy)(nil),               // 42: bivane.client.v1.Copy
+	(*Create)(nil),             // 43: bivane.client.v1.Create
+	(*Locate)(nil),             // 44: bivane.client.v1.Locate
+	(*Move)(nil),               // 45: bivane.client.v1.Move
+	(*Fence)(nil),              // 46: bivane.client.v1.Fence
+	(*Delete)(nil),             // 47: bivane.client.v1.Delete
+	(*Response)(nil),           // 48: bivane.client.v1.Response
+	(*Location)(nil),           // 49: bivane.client.v1.Location
+	(*Replica)(nil),            // 50: bivane.client.v1.Replica
+	(*Ping)(nil),               // 51: bivane.client.v1.Ping
+	(*Pong)(nil),               // 52: bivane.client.v1.Pong
+	(*Busy)(nil),               // 53: bivane.client.v1.Busy
+	(*Error)(nil),              // 54: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	3,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
@@ -4750,7 +4816,7 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	26, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
 	27, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
 	28, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
-	50, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
+	51, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
 	6,  // 9: bivane.client.v1.ClientMessage.standby:type_name -> bivane.client.v1.Standby
 	24, // 10: bivane.client.v1.ClientMessage.broadcast:type_name -> bivane.client.v1.Broadcast
 	5,  // 11: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
@@ -4758,14 +4824,14 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	15, // 13: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
 	18, // 14: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
 	22, // 15: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	53, // 16: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	53, // 17: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	54, // 16: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	54, // 17: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
 	25, // 18: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
-	47, // 19: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
-	51, // 20: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	53, // 21: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	53, // 22: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
-	52, // 23: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
+	48, // 19: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
+	52, // 20: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
+	54, // 21: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	54, // 22: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	53, // 23: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
 	0,  // 24: bivane.client.v1.ServerMessage.standby_warning:type_name -> bivane.client.v1.StandbyWarning
 	24, // 25: bivane.client.v1.ServerMessage.broadcast:type_name -> bivane.client.v1.Broadcast
 	7,  // 26: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
@@ -4774,40 +4840,41 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	7,  // 29: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
 	13, // 30: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
 	16, // 31: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	53, // 32: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	54, // 32: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
 	13, // 33: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
 	17, // 34: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
 	19, // 35: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
 	20, // 36: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
 	23, // 37: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
-	37, // 38: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
-	42, // 39: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
-	43, // 40: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
-	44, // 41: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	46, // 42: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
-	35, // 43: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
-	36, // 44: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
-	29, // 45: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
-	32, // 46: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
-	38, // 47: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
-	41, // 48: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
-	31, // 49: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
-	34, // 50: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
-	40, // 51: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
-	45, // 52: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
-	53, // 53: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	13, // 54: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	18, // 55: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	48, // 56: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	30, // 57: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
-	33, // 58: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
-	39, // 59: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
-	49, // 60: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	38, // 38: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
+	43, // 39: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
+	44, // 40: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
+	45, // 41: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
+	47, // 42: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	36, // 43: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
+	37, // 44: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
+	30, // 45: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
+	33, // 46: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
+	39, // 47: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
+	42, // 48: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
+	29, // 49: bivane.client.v1.Request.revoke:type_name -> bivane.client.v1.Revoke
+	32, // 50: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
+	35, // 51: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
+	41, // 52: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
+	46, // 53: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	54, // 54: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	13, // 55: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	18, // 56: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	49, // 57: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	31, // 58: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
+	34, // 59: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
+	40, // 60: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
+	50, // 61: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -4865,21 +4932,22 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_ReadChanges)(nil),
 		(*Request_ListVersions)(nil),
 		(*Request_Copy)(nil),
+		(*Request_Revoke)(nil),
 	}
-	file_bivane_client_v1_client_proto_msgTypes[34].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[36].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[40].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[35].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[37].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[41].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[43].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[46].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[42].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[44].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[47].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,6 +72,8 @@ const (
 	CodeTokenMissing        = "token_missing"
 	CodeTokenInvalid        = "token_invalid"
 	CodeTokenExpired        = "token_expired"
+	CodeTokenRevoked        = "token_revoked"
+	CodeTooManyRevocations  = "too_many_revocations"
 	CodePermissionDenied    = "permission_denied"
 	CodeOriginForbidden     = "origin_forbidden"
 	CodeUpgradePending      = "upgrade_pending"
@@ -122,6 +124,11 @@ func ValidatePrefix(name, value string) *Error {
 // ValidateClientID returns nil if clientID is legal.
 func ValidateClientID(clientID string) *Error {
 	return validateID(CodeInvalidClientID, "client_id", clientID)
+}
+
+// ValidateSubject returns nil if subject may be the target of a Revoke.
+func ValidateSubject(subject string) *Error {
+	return validateID(CodeInvalidRequest, "subject", subject)
 }
 
 // ValidateSiteName returns nil if site may be the target of a Move.

@@ -9,6 +9,27 @@ servers:
 security:
   - token: []
 paths:
+  /v1/revocations:
+    post:
+      operationId: revokeTokens
+      summary: End a subject's sessions under a prefix, and refuse its earlier tokens there. Needs "admin" on the prefix.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: &revocation
+              type: object
+              required: [subject, prefix]
+              properties:
+                subject: { type: string }
+                prefix: { type: string }
+      responses:
+        "200":
+          description: Nodes in two failure domains have stored the revocation.
+          content:
+            application/json:
+              schema: *revocation
+        default: { $ref: "#/components/responses/Problem" }
   /v1/changes:
     get:
       operationId: readChanges
@@ -414,5 +435,7 @@ components:
             - token_missing
             - token_invalid
             - token_expired
+            - token_revoked
+            - too_many_revocations
             - permission_denied
             - origin_forbidden

@@ -56,6 +56,7 @@ func newDocCommand() *cobra.Command {
 		newDocMoveCommand(flags),
 		newDocListCommand(flags),
 		newDocChangesCommand(flags),
+		newDocRevokeCommand(flags),
 		flags.newCommand("delete ID", "Erase a document; its ID can never be used again", cobra.ExactArgs(1), (*docCall).deleteDocument),
 	)
 	refuseConflictingFlags(command)

@@ -41,7 +41,7 @@ func newTokenCommand() *cobra.Command {
 	flags.BoolVar(&f.all, "all", false, "grant access to all documents; with admin or monitor, also to the admin port")
 	flags.StringSliceVar(&f.permissions, "permissions", []string{string(auth.Read)},
 		"read, write, snapshot, history or admin, which each include read; monitor, for metrics only")
-	flags.DurationVar(&f.lifetime, "ttl", time.Hour, "time until the token expires")
+	flags.DurationVar(&f.lifetime, "ttl", time.Hour, "time until the token expires; nodes refuse more than their max_token_lifetime, 24h by default, except for monitor")
 	flags.StringVar(&f.subject, "subject", "", `the "sub" claim: the user who owns the token's edits and presence`)
 	flags.StringVar(&f.issuer, "issuer", "", `the "iss" claim`)
 	flags.StringVar(&f.audience, "audience", "", `the "aud" claim`)
@@ -59,8 +59,9 @@ func (f *tokenFlags) buildClaims(isForDocument bool) (*auth.Claims, error) {
 	if f.lifetime < time.Second {
 		return nil, fmt.Errorf("--ttl is %v; it must be at least 1s", f.lifetime)
 	}
+	now := time.Now()
 	claims := &auth.Claims{Prefix: &f.prefix, RegisteredClaims: jwt.RegisteredClaims{
-		Subject: f.subject, Issuer: f.issuer, ExpiresAt: jwt.NewNumericDate(time.Now().Add(f.lifetime)),
+		Subject: f.subject, Issuer: f.issuer, IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(f.lifetime)),
 	}}
 	if isForDocument {
 		if failure := protocol.ValidateDocumentID(f.document); failure != nil {

@@ -43,6 +43,7 @@ const (
 	socketPath      = "/v1/ws"
 	sitesPath       = "/v1/sites"
 	changesPath     = "/v1/changes"
+	revocationsPath = "/v1/revocations"
 )
 
 // Config connects a Gateway to its node. Service, Gate and YjsQueue are required, and all parts are goroutine-safe.
@@ -169,6 +170,8 @@ func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, protocol.NewError(protocol.CodeUnavailable, "the network of node %s is slow: use another node of site %s", g.config.Node, g.config.Site))
 	case path+"/" == documentsPrefix:
 		g.documents.ServeCollection(w, r)
+	case path == revocationsPath:
+		g.documents.ServeRevocations(w, r)
 	case path == changesPath:
 		g.documents.ServeChanges(w, r)
 	case strings.HasPrefix(path, documentsPrefix):

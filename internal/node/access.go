@@ -23,6 +23,9 @@ const (
 var refusalClockUnconfirmed = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 	"the node cannot check the expiry of tokens, because no other site has confirmed its clock yet")
 
+var refusalRevocationsMissing = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
+	"the node cannot check tokens, because it has not received the revocations that it missed before its start")
+
 // accessState says why the node cannot authorize requests. Other goroutines read only the refusals.
 type accessState struct {
 	clientRefusal, adminRefusal atomic.Pointer[wire.Error]
@@ -34,6 +37,8 @@ type accessState struct {
 	hasClusterState bool
 	// canCompareClocks is set once the links that are up are enough for a first comparison.
 	canCompareClocks bool
+	// hasRevocations is set once the node has those of the sites that have confirmed its clock.
+	hasRevocations bool
 	// hasFetchedState is set once a node without keys has heard from another site. Its disk may predate the tokens.
 	hasFetchedState bool
 	// confirmation ends when another site has confirmed the clock or the cluster state, or after confirmationTimeout.
@@ -53,8 +58,7 @@ func (n *node) startConfirmation() {
 	sampleDeadline := n.env.Clock.Now() + clockSampleTimeout
 	var repeatQuery func()
 	repeatQuery = func() {
-		if n.secrets.tokenClock.isConfirmed() || n.access.hasFetchedState {
-			n.publishAccess()
+		if n.publishAccess(); n.access.hasRevocations || n.access.hasFetchedState {
 			cancel()
 			return
 		}
@@ -105,6 +109,8 @@ func (n *node) publishAccess() {
 	case n.secrets.verifier != nil:
 		if !n.secrets.tokenClock.isConfirmed() {
 			client = refusalClockUnconfirmed
+		} else if n.access.hasRevocations = n.access.hasRevocations || !n.fabric.Links().AwaitsRevocations(); !n.access.hasRevocations {
+			client = refusalRevocationsMissing
 		}
 	case n.access.missingKeys != nil:
 		client, operator = n.access.missingKeys, n.access.missingKeys

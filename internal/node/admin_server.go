@@ -56,10 +56,11 @@ func (n *node) findRunningFabric() *fabric.Fabric {
 	return n.fabric
 }
 
-func (n *node) requireToken(authorize func(token string) *protocol.Error, next http.Handler) http.Handler {
+func (n *node) requireToken(authorize func(token string) (*auth.Grant, *protocol.Error), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.access.waitForConfirmation()
-		if failure := cmp.Or(problem.FromWire(n.access.adminRefusal.Load()), authorize(auth.GetBearerToken(r))); failure != nil {
+		_, refusal := authorize(auth.GetBearerToken(r))
+		if failure := cmp.Or(problem.FromWire(n.access.adminRefusal.Load()), refusal); failure != nil {
 			problem.Write(w, failure)
 			return
 		}

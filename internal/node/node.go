@@ -30,6 +30,7 @@ import (
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/nonblocking"
 	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/network/revocation"
 	"github.com/bivane/fabric/internal/network/transport"
 	"github.com/bivane/fabric/internal/node/config"
 	"github.com/bivane/fabric/internal/node/eventloop"
@@ -210,6 +211,7 @@ func (n *node) startFabric(context.Context) (err error) {
 	if n.env.NetworkWarning = n.platform.NetworkWarning; n.env.NetworkWarning != "" {
 		n.logger.Warn(n.env.NetworkWarning)
 	}
+	n.secrets.clusterVersion.Store(&n.env.ClusterVersion)
 	n.env.BootID = n.env.NewID()
 	n.env.Clock.SetNow(n.loop.Now())
 	n.updateWallTime()
@@ -252,7 +254,12 @@ func (n *node) buildTransportConfig() transport.Config {
 }
 
 func (n *node) buildFabricConfig() fabric.Config {
+	var revocations revocation.Observer
+	if n.secrets.verifier != nil {
+		revocations = n.secrets.verifier
+	}
 	return fabric.Config{
+		Revocations: revocations,
 		Overlay: overlay.Config{
 			Seeds: n.config.Seeds, ClientURL: n.config.ClientAdvertise, AdminURL: n.config.AdminAdvertise,
 		},

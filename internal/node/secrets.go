@@ -10,9 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/node/config"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/pki"
@@ -25,8 +27,10 @@ type secrets struct {
 	// caFile holds the authorities of credentials.
 	caFile string
 	// verifier is nil without token_key_files.
-	verifier         *auth.Verifier
-	tokenClock       tokenClock
+	verifier   *auth.Verifier
+	tokenClock tokenClock
+	// clusterVersion is nil until the fabric starts.
+	clusterVersion   atomic.Pointer[version.Gate]
 	httpsCertificate atomic.Pointer[tls.Certificate]
 	// fileVersions is nil after a failed read.
 	fileVersions []fileVersion
@@ -48,12 +52,21 @@ func loadSecrets(config *config.Config) (s *secrets, err error) {
 	if len(config.TokenKeyFiles) > 0 {
 		s.verifier, err = auth.NewVerifier(auth.Config{
 			KeyFiles: config.TokenKeyFiles, Issuer: config.TokenIssuer, Audience: config.TokenAudience, ReadClock: s.tokenClock.readTime,
+			GetMaxLifetime: s.getMaxTokenLifetime,
 		})
 		if err != nil {
 			return nil, fmt.Errorf("token_key_files: %w", err)
 		}
 	}
 	return s, s.loadHTTPSCertificate()
+}
+
+// getMaxTokenLifetime has no limit during an upgrade, in which the nodes of release 0.3.0 accept the same tokens.
+func (s *secrets) getMaxTokenLifetime() time.Duration {
+	if gate := s.clusterVersion.Load(); gate == nil || !gate.IsFinalized() {
+		return 0
+	}
+	return s.config.MaxTokenLifetime
 }
 
 func (s *secrets) loadCredentials(caFile string) (err error) {

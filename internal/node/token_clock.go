@@ -49,6 +49,7 @@ func (n *node) compareClocks() {
 	n.fabric.MeasureClockOffset(func(offset time.Duration) {
 		wasWrong := clock.checkOffset() != nil
 		clock.lastComparison.Store(&clockComparison{agreedTime: n.env.Clock.WallTime().Add(offset), measuredAt: time.Now(), offset: offset})
+		n.fabric.Revocations().SetTime(clock.readTime(), n.config.MaxTokenLifetime)
 		if failure := clock.checkOffset(); failure != nil && !wasWrong {
 			n.logger.Error("tokens are checked by the time of the peers", "reason", failure.Message)
 		}

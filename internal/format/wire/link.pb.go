@@ -50,9 +50,11 @@ type Frame struct {
 	// Only busy_delay_ms is set with it.
 	BusyNotice *BusyNotice `protobuf:"bytes,15,opt,name=busy_notice,json=busyNotice,proto3" json:"busy_notice,omitempty"`
 	// How long the acknowledged frame waited for the event loop before its hold began.
-	WaitMs        uint32 `protobuf:"varint,16,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitMs uint32 `protobuf:"varint,16,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The same as lazy_update, for the revocations of tokens.
+	RevocationUpdate *ClusterUpdate `protobuf:"bytes,520,opt,name=revocation_update,json=revocationUpdate,proto3" json:"revocation_update,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -195,6 +197,13 @@ func (x *Frame) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *Frame) GetRevocationUpdate() *ClusterUpdate {
+	if x != nil {
+		return x.RevocationUpdate
+	}
+	return nil
 }
 
 // BusyNotice answers frames that still wait for the event loop.
@@ -624,7 +633,7 @@ var File_bivane_wire_v1_link_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xf3\x05\n" +
+	"\x19bivane/wire/v1/link.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1cbivane/wire/v1/message.proto\x1a\x1cbivane/wire/v1/overlay.proto\"\xc0\x06\n" +
 	"\x05Frame\x123\n" +
 	"\bmessages\x18\x01 \x03(\v2\x17.bivane.wire.v1.MessageR\bmessages\x127\n" +
 	"\tpiggyback\x18\x02 \x01(\v2\x19.bivane.wire.v1.PiggybackR\tpiggyback\x12\x16\n" +
@@ -644,7 +653,8 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\rbusy_delay_ms\x18\x0e \x01(\rR\vbusyDelayMs\x12;\n" +
 	"\vbusy_notice\x18\x0f \x01(\v2\x1a.bivane.wire.v1.BusyNoticeR\n" +
 	"busyNotice\x12\x17\n" +
-	"\await_ms\x18\x10 \x01(\rR\x06waitMs\"A\n" +
+	"\await_ms\x18\x10 \x01(\rR\x06waitMs\x12K\n" +
+	"\x11revocation_update\x18\x88\x04 \x01(\v2\x1d.bivane.wire.v1.ClusterUpdateR\x10revocationUpdate\"A\n" +
 	"\n" +
 	"BusyNotice\x12\x19\n" +
 	"\bstall_ms\x18\x01 \x01(\rR\astallMs\x12\x18\n" +
@@ -723,13 +733,14 @@ var file_bivane_wire_v1_link_proto_depIdxs = []int32{
 	7,  // 5: bivane.wire.v1.Frame.cluster_update:type_name -> bivane.wire.v1.ClusterUpdate
 	7,  // 6: bivane.wire.v1.Frame.lazy_update:type_name -> bivane.wire.v1.ClusterUpdate
 	1,  // 7: bivane.wire.v1.Frame.busy_notice:type_name -> bivane.wire.v1.BusyNotice
-	8,  // 8: bivane.wire.v1.RefusalDetail.entry:type_name -> bivane.wire.v1.ClusterEntry
-	9,  // 9: bivane.wire.v1.Hello.node:type_name -> bivane.wire.v1.Node
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 8: bivane.wire.v1.Frame.revocation_update:type_name -> bivane.wire.v1.ClusterUpdate
+	8,  // 9: bivane.wire.v1.RefusalDetail.entry:type_name -> bivane.wire.v1.ClusterEntry
+	9,  // 10: bivane.wire.v1.Hello.node:type_name -> bivane.wire.v1.Node
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_link_proto_init() }

@@ -76,6 +76,7 @@ type Message struct {
 	//	*Message_PayloadFragment
 	//	*Message_EarlyRead
 	//	*Message_WallTime
+	//	*Message_Revocation
 	//	*Message_ArchiveCall
 	//	*Message_ArchiveResult
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -535,6 +536,15 @@ func (x *Message) GetWallTime() *WallTime {
 	return nil
 }
 
+func (x *Message) GetRevocation() *ClusterEntry {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Revocation); ok {
+			return x.Revocation
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetArchiveCall() *ArchiveCall {
 	if x != nil {
 		if x, ok := x.Body.(*Message_ArchiveCall); ok {
@@ -729,6 +739,11 @@ type Message_WallTime struct {
 	WallTime *WallTime `protobuf:"bytes,90,opt,name=wall_time,json=wallTime,proto3,oneof"`
 }
 
+type Message_Revocation struct {
+	// A revocation of tokens. An Outcome answers it when it is durable.
+	Revocation *ClusterEntry `protobuf:"bytes,520,opt,name=revocation,proto3,oneof"`
+}
+
 type Message_ArchiveCall struct {
 	ArchiveCall *ArchiveCall `protobuf:"bytes,340,opt,name=archive_call,json=archiveCall,proto3,oneof"`
 }
@@ -822,6 +837,8 @@ func (*Message_PayloadFragment) isMessage_Body() {}
 func (*Message_EarlyRead) isMessage_Body() {}
 
 func (*Message_WallTime) isMessage_Body() {}
+
+func (*Message_Revocation) isMessage_Body() {}
 
 func (*Message_ArchiveCall) isMessage_Body() {}
 
@@ -1224,7 +1241,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xc5\x16\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x86\x17\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1281,7 +1298,10 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\x10payload_fragment\x18+ \x01(\v2\x1f.bivane.wire.v1.PayloadFragmentH\x00R\x0fpayloadFragment\x12:\n" +
 	"\n" +
 	"early_read\x18- \x01(\v2\x19.bivane.wire.v1.EarlyReadH\x00R\tearlyRead\x127\n" +
-	"\twall_time\x18Z \x01(\v2\x18.bivane.wire.v1.WallTimeH\x00R\bwallTime\x12A\n" +
+	"\twall_time\x18Z \x01(\v2\x18.bivane.wire.v1.WallTimeH\x00R\bwallTime\x12?\n" +
+	"\n" +
+	"revocation\x18\x88\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryH\x00R\n" +
+	"revocation\x12A\n" +
 	"\farchive_call\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.ArchiveCallH\x00R\varchiveCall\x12G\n" +
 	"\x0earchive_result\x18\xd5\x02 \x01(\v2\x1d.bivane.wire.v1.ArchiveResultH\x00R\rarchiveResultB\x06\n" +
 	"\x04body\"\x84\x02\n" +
@@ -1372,9 +1392,10 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*ShardSurvey)(nil),       // 41: bivane.wire.v1.ShardSurvey
 	(*ContentChunk)(nil),      // 42: bivane.wire.v1.ContentChunk
 	(*EarlyRead)(nil),         // 43: bivane.wire.v1.EarlyRead
-	(*ArchiveCall)(nil),       // 44: bivane.wire.v1.ArchiveCall
-	(*ArchiveResult)(nil),     // 45: bivane.wire.v1.ArchiveResult
-	(*Node)(nil),              // 46: bivane.wire.v1.Node
+	(*ClusterEntry)(nil),      // 44: bivane.wire.v1.ClusterEntry
+	(*ArchiveCall)(nil),       // 45: bivane.wire.v1.ArchiveCall
+	(*ArchiveResult)(nil),     // 46: bivane.wire.v1.ArchiveResult
+	(*Node)(nil),              // 47: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	8,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1420,16 +1441,17 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	7,  // 40: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
 	43, // 41: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
 	2,  // 42: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	44, // 43: bivane.wire.v1.Message.archive_call:type_name -> bivane.wire.v1.ArchiveCall
-	45, // 44: bivane.wire.v1.Message.archive_result:type_name -> bivane.wire.v1.ArchiveResult
-	0,  // 45: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	46, // 46: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	5,  // 47: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	44, // 43: bivane.wire.v1.Message.revocation:type_name -> bivane.wire.v1.ClusterEntry
+	45, // 44: bivane.wire.v1.Message.archive_call:type_name -> bivane.wire.v1.ArchiveCall
+	46, // 45: bivane.wire.v1.Message.archive_result:type_name -> bivane.wire.v1.ArchiveResult
+	0,  // 46: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	47, // 47: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	5,  // 48: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1440,6 +1462,7 @@ func file_bivane_wire_v1_message_proto_init() {
 	file_bivane_wire_v1_archive_proto_init()
 	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_maintenance_proto_init()
+	file_bivane_wire_v1_membership_proto_init()
 	file_bivane_wire_v1_migration_proto_init()
 	file_bivane_wire_v1_operations_proto_init()
 	file_bivane_wire_v1_overlay_proto_init()
@@ -1491,6 +1514,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_PayloadFragment)(nil),
 		(*Message_EarlyRead)(nil),
 		(*Message_WallTime)(nil),
+		(*Message_Revocation)(nil),
 		(*Message_ArchiveCall)(nil),
 		(*Message_ArchiveResult)(nil),
 	}

@@ -117,6 +117,7 @@ const (
 	ErrorCode_ERROR_CODE_HISTORY_EXPIRED         ErrorCode = 340
 	ErrorCode_ERROR_CODE_RESIDENCY_CONFLICT      ErrorCode = 500
 	ErrorCode_ERROR_CODE_RESIDENCY_UNSATISFIABLE ErrorCode = 501
+	ErrorCode_ERROR_CODE_TOO_MANY_REVOCATIONS    ErrorCode = 520
 )
 
 // Enum value maps for ErrorCode.
@@ -151,6 +152,7 @@ var (
 		340: "ERROR_CODE_HISTORY_EXPIRED",
 		500: "ERROR_CODE_RESIDENCY_CONFLICT",
 		501: "ERROR_CODE_RESIDENCY_UNSATISFIABLE",
+		520: "ERROR_CODE_TOO_MANY_REVOCATIONS",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":             0,
@@ -182,6 +184,7 @@ var (
 		"ERROR_CODE_HISTORY_EXPIRED":         340,
 		"ERROR_CODE_RESIDENCY_CONFLICT":      500,
 		"ERROR_CODE_RESIDENCY_UNSATISFIABLE": 501,
+		"ERROR_CODE_TOO_MANY_REVOCATIONS":    520,
 	}
 )
 
@@ -319,6 +322,7 @@ type Request struct {
 	//	*Request_ListDocuments
 	//	*Request_ReadChanges
 	//	*Request_HistoryRead
+	//	*Request_Revoke
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -649,6 +653,15 @@ func (x *Request) GetHistoryRead() *HistoryRead {
 	return nil
 }
 
+func (x *Request) GetRevoke() *Revoke {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -725,6 +738,10 @@ type Request_HistoryRead struct {
 	HistoryRead *HistoryRead `protobuf:"bytes,340,opt,name=history_read,json=historyRead,proto3,oneof"`
 }
 
+type Request_Revoke struct {
+	Revoke *Revoke `protobuf:"bytes,520,opt,name=revoke,proto3,oneof"`
+}
+
 func (*Request_Append) isRequest_Operation() {}
 
 func (*Request_Read) isRequest_Operation() {}
@@ -760,6 +777,8 @@ func (*Request_ListDocuments) isRequest_Operation() {}
 func (*Request_ReadChanges) isRequest_Operation() {}
 
 func (*Request_HistoryRead) isRequest_Operation() {}
+
+func (*Request_Revoke) isRequest_Operation() {}
 
 // Residency is the label of a document that a request creates. The owner of one with another label refuses the request. It is immutable.
 type Residency struct {
@@ -815,6 +834,60 @@ func (x *Residency) GetIsRequired() bool {
 	return false
 }
 
+// Revoke refuses the earlier tokens of a subject under the prefix that is the request's document ID. The entry node serves it.
+type Revoke struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The subject of the admin's token, for the log.
+	Requester     string `protobuf:"bytes,2,opt,name=requester,proto3" json:"requester,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoke) Reset() {
+	*x = Revoke{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoke) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoke) ProtoMessage() {}
+
+func (x *Revoke) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
+func (*Revoke) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Revoke) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Revoke) GetRequester() string {
+	if x != nil {
+		return x.Requester
+	}
+	return ""
+}
+
 // EarlyRead takes a read to the owner through a voter of the home shard, while its router looks the owner up.
 type EarlyRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -828,7 +901,7 @@ type EarlyRead struct {
 
 func (x *EarlyRead) Reset() {
 	*x = EarlyRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +913,7 @@ func (x *EarlyRead) String() string {
 func (*EarlyRead) ProtoMessage() {}
 
 func (x *EarlyRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +926,7 @@ func (x *EarlyRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyRead.ProtoReflect.Descriptor instead.
 func (*EarlyRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EarlyRead) GetOrigin() string {
@@ -926,7 +999,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1011,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1024,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Append) GetClientId() string {
@@ -1091,7 +1164,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1176,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1189,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Parking) GetRequiredStateVector() []byte {
@@ -1140,7 +1213,7 @@ type ParkedUpdate struct {
 
 func (x *ParkedUpdate) Reset() {
 	*x = ParkedUpdate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1225,7 @@ func (x *ParkedUpdate) String() string {
 func (*ParkedUpdate) ProtoMessage() {}
 
 func (x *ParkedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1238,7 @@ func (x *ParkedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedUpdate.ProtoReflect.Descriptor instead.
 func (*ParkedUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ParkedUpdate) GetClientId() string {
@@ -1214,7 +1287,7 @@ type SnapshotGuard struct {
 
 func (x *SnapshotGuard) Reset() {
 	*x = SnapshotGuard{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1299,7 @@ func (x *SnapshotGuard) String() string {
 func (*SnapshotGuard) ProtoMessage() {}
 
 func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1312,7 @@ func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotGuard.ProtoReflect.Descriptor instead.
 func (*SnapshotGuard) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotGuard) GetSeq() uint64 {
@@ -1288,7 +1361,7 @@ type CompactedSize struct {
 
 func (x *CompactedSize) Reset() {
 	*x = CompactedSize{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1373,7 @@ func (x *CompactedSize) String() string {
 func (*CompactedSize) ProtoMessage() {}
 
 func (x *CompactedSize) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1386,7 @@ func (x *CompactedSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactedSize.ProtoReflect.Descriptor instead.
 func (*CompactedSize) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompactedSize) GetSeq() uint64 {
@@ -1361,7 +1434,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1446,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1459,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -1484,7 +1557,7 @@ type HistoryRead struct {
 
 func (x *HistoryRead) Reset() {
 	*x = HistoryRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1569,7 @@ func (x *HistoryRead) String() string {
 func (*HistoryRead) ProtoMessage() {}
 
 func (x *HistoryRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1582,7 @@ func (x *HistoryRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRead.ProtoReflect.Descriptor instead.
 func (*HistoryRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryRead) GetAtSeq() uint64 {
@@ -1575,7 +1648,7 @@ type HistoryHead struct {
 
 func (x *HistoryHead) Reset() {
 	*x = HistoryHead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1660,7 @@ func (x *HistoryHead) String() string {
 func (*HistoryHead) ProtoMessage() {}
 
 func (x *HistoryHead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1673,7 @@ func (x *HistoryHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryHead.ProtoReflect.Descriptor instead.
 func (*HistoryHead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryHead) GetSeq() uint64 {
@@ -1678,7 +1751,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1763,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1776,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Version) GetSeq() uint64 {
@@ -1746,7 +1819,7 @@ type CachedContent struct {
 
 func (x *CachedContent) Reset() {
 	*x = CachedContent{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1831,7 @@ func (x *CachedContent) String() string {
 func (*CachedContent) ProtoMessage() {}
 
 func (x *CachedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1844,7 @@ func (x *CachedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedContent.ProtoReflect.Descriptor instead.
 func (*CachedContent) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CachedContent) GetHistoryId() uint64 {
@@ -1827,7 +1900,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1912,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1925,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fragment) GetOffset() uint64 {
@@ -1892,7 +1965,7 @@ type ContentChunk struct {
 
 func (x *ContentChunk) Reset() {
 	*x = ContentChunk{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1977,7 @@ func (x *ContentChunk) String() string {
 func (*ContentChunk) ProtoMessage() {}
 
 func (x *ContentChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1990,7 @@ func (x *ContentChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChunk.ProtoReflect.Descriptor instead.
 func (*ContentChunk) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ContentChunk) GetTransferId() uint64 {
@@ -1993,7 +2066,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2078,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2091,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -2070,7 +2143,7 @@ type SnapshotBase struct {
 
 func (x *SnapshotBase) Reset() {
 	*x = SnapshotBase{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2155,7 @@ func (x *SnapshotBase) String() string {
 func (*SnapshotBase) ProtoMessage() {}
 
 func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2168,7 @@ func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBase.ProtoReflect.Descriptor instead.
 func (*SnapshotBase) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotBase) GetSeq() uint64 {
@@ -2124,7 +2197,7 @@ type CompactionSource struct {
 
 func (x *CompactionSource) Reset() {
 	*x = CompactionSource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2209,7 @@ func (x *CompactionSource) String() string {
 func (*CompactionSource) ProtoMessage() {}
 
 func (x *CompactionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2222,7 @@ func (x *CompactionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
 func (*CompactionSource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompactionSource) GetSnapshotIndex() uint64 {
@@ -2177,7 +2250,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2262,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2275,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Create) GetCompletesId() bool {
@@ -2221,7 +2294,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2306,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2319,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 // Locate returns the location record, confirmed by the owner.
@@ -2258,7 +2331,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2343,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2356,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 // Move moves the document to a site on an operator's command.
@@ -2296,7 +2369,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2381,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2394,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Move) GetSite() string {
@@ -2342,7 +2415,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2427,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2440,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Relocate) GetReplicaId() uint64 {
@@ -2416,7 +2489,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2501,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2514,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -2534,7 +2607,7 @@ type StopRegistration struct {
 
 func (x *StopRegistration) Reset() {
 	*x = StopRegistration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2619,7 @@ func (x *StopRegistration) String() string {
 func (*StopRegistration) ProtoMessage() {}
 
 func (x *StopRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2632,7 @@ func (x *StopRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRegistration.ProtoReflect.Descriptor instead.
 func (*StopRegistration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StopRegistration) GetNodeName() string {
@@ -2594,7 +2667,7 @@ type VerifiedShardCommand struct {
 
 func (x *VerifiedShardCommand) Reset() {
 	*x = VerifiedShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2679,7 @@ func (x *VerifiedShardCommand) String() string {
 func (*VerifiedShardCommand) ProtoMessage() {}
 
 func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2692,7 @@ func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifiedShardCommand) GetUpdates() []*VerifiedShardCommand_Update {
@@ -2646,7 +2719,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2731,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2744,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -2693,7 +2766,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2778,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2791,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -2744,7 +2817,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2829,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2842,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -2824,7 +2897,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2909,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2922,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -2872,7 +2945,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2957,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2970,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -2938,7 +3011,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3023,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3036,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -3003,7 +3076,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3088,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3101,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -3101,7 +3174,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3186,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3199,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -3197,7 +3270,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3282,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3295,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -3338,7 +3411,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3423,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3436,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Response) GetError() *Error {
@@ -3617,7 +3690,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3702,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3715,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Timing) GetRoute() []string {
@@ -3675,7 +3748,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3760,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3773,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -3761,7 +3834,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3846,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3859,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -3842,7 +3915,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3927,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3940,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -3916,7 +3989,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4001,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4014,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -4054,7 +4127,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +4139,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +4152,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -4153,7 +4226,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4238,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4251,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -4283,7 +4356,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4368,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4381,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -4387,7 +4460,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4399,7 +4472,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +4485,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -4468,7 +4541,7 @@ type VerifiedShardCommand_Update struct {
 
 func (x *VerifiedShardCommand_Update) Reset() {
 	*x = VerifiedShardCommand_Update{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4553,7 @@ func (x *VerifiedShardCommand_Update) String() string {
 func (*VerifiedShardCommand_Update) ProtoMessage() {}
 
 func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4566,7 @@ func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand_Update.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand_Update) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25, 0}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *VerifiedShardCommand_Update) GetKey() string {
@@ -4514,7 +4587,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xb4\r\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xe7\r\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -4562,12 +4635,16 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tsummarize\x18\xfd\x02 \x01(\v2\x19.bivane.wire.v1.SummarizeH\x00R\tsummarize\x12G\n" +
 	"\x0elist_documents\x18\xfe\x02 \x01(\v2\x1d.bivane.wire.v1.ListDocumentsH\x00R\rlistDocuments\x12A\n" +
 	"\fread_changes\x18\xff\x02 \x01(\v2\x1b.bivane.wire.v1.ReadChangesH\x00R\vreadChanges\x12A\n" +
-	"\fhistory_read\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryReadH\x00R\vhistoryReadB\v\n" +
+	"\fhistory_read\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryReadH\x00R\vhistoryRead\x121\n" +
+	"\x06revoke\x18\x88\x04 \x01(\v2\x16.bivane.wire.v1.RevokeH\x00R\x06revokeB\v\n" +
 	"\toperation\"B\n" +
 	"\tResidency\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1f\n" +
 	"\vis_required\x18\x02 \x01(\bR\n" +
-	"isRequired\"\x9e\x01\n" +
+	"isRequired\"@\n" +
+	"\x06Revoke\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1c\n" +
+	"\trequester\x18\x02 \x01(\tR\trequester\"\x9e\x01\n" +
 	"\tEarlyRead\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12$\n" +
 	"\x0eorigin_boot_id\x18\x02 \x01(\x06R\foriginBootId\x121\n" +
@@ -4916,7 +4993,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +
 	"\x1aDOCUMENT_FLAG_KEEP_DELETED\x10\x02\x12\x1c\n" +
-	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xa1\a\n" +
+	"\x18DOCUMENT_FLAG_YJS_WRITER\x10\x04*\xc7\a\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_REDIRECT\x10\x01\x12\x1a\n" +
@@ -4947,7 +5024,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x19ERROR_CODE_INVALID_CURSOR\x10\xfd\x02\x12\x1f\n" +
 	"\x1aERROR_CODE_HISTORY_EXPIRED\x10\xd4\x02\x12\"\n" +
 	"\x1dERROR_CODE_RESIDENCY_CONFLICT\x10\xf4\x03\x12'\n" +
-	"\"ERROR_CODE_RESIDENCY_UNSATISFIABLE\x10\xf5\x03*7\n" +
+	"\"ERROR_CODE_RESIDENCY_UNSATISFIABLE\x10\xf5\x03\x12$\n" +
+	"\x1fERROR_CODE_TOO_MANY_REVOCATIONS\x10\x88\x04*7\n" +
 	"\x04Tier\x12\x10\n" +
 	"\fTIER_GATEWAY\x10\x00\x12\r\n" +
 	"\tTIER_SITE\x10\x01\x12\x0e\n" +
@@ -4967,144 +5045,146 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),                   // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),                      // 1: bivane.wire.v1.ErrorCode
 	(Tier)(0),                           // 2: bivane.wire.v1.Tier
 	(*Request)(nil),                     // 3: bivane.wire.v1.Request
 	(*Residency)(nil),                   // 4: bivane.wire.v1.Residency
-	(*EarlyRead)(nil),                   // 5: bivane.wire.v1.EarlyRead
-	(*Append)(nil),                      // 6: bivane.wire.v1.Append
-	(*Parking)(nil),                     // 7: bivane.wire.v1.Parking
-	(*ParkedUpdate)(nil),                // 8: bivane.wire.v1.ParkedUpdate
-	(*SnapshotGuard)(nil),               // 9: bivane.wire.v1.SnapshotGuard
-	(*CompactedSize)(nil),               // 10: bivane.wire.v1.CompactedSize
-	(*Read)(nil),                        // 11: bivane.wire.v1.Read
-	(*HistoryRead)(nil),                 // 12: bivane.wire.v1.HistoryRead
-	(*HistoryHead)(nil),                 // 13: bivane.wire.v1.HistoryHead
-	(*Version)(nil),                     // 14: bivane.wire.v1.Version
-	(*CachedContent)(nil),               // 15: bivane.wire.v1.CachedContent
-	(*Fragment)(nil),                    // 16: bivane.wire.v1.Fragment
-	(*ContentChunk)(nil),                // 17: bivane.wire.v1.ContentChunk
-	(*Snapshot)(nil),                    // 18: bivane.wire.v1.Snapshot
-	(*SnapshotBase)(nil),                // 19: bivane.wire.v1.SnapshotBase
-	(*CompactionSource)(nil),            // 20: bivane.wire.v1.CompactionSource
-	(*Create)(nil),                      // 21: bivane.wire.v1.Create
-	(*Delete)(nil),                      // 22: bivane.wire.v1.Delete
-	(*Locate)(nil),                      // 23: bivane.wire.v1.Locate
-	(*Move)(nil),                        // 24: bivane.wire.v1.Move
-	(*Relocate)(nil),                    // 25: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),                // 26: bivane.wire.v1.ShardCommand
-	(*StopRegistration)(nil),            // 27: bivane.wire.v1.StopRegistration
-	(*VerifiedShardCommand)(nil),        // 28: bivane.wire.v1.VerifiedShardCommand
-	(*ShardRead)(nil),                   // 29: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),              // 30: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil),          // 31: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),                   // 32: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),                // 33: bivane.wire.v1.ShardListing
-	(*Backup)(nil),                      // 34: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),               // 35: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),                // 36: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),                     // 37: bivane.wire.v1.Restore
-	(*Response)(nil),                    // 38: bivane.wire.v1.Response
-	(*Timing)(nil),                      // 39: bivane.wire.v1.Timing
-	(*Ack)(nil),                         // 40: bivane.wire.v1.Ack
-	(*Edit)(nil),                        // 41: bivane.wire.v1.Edit
-	(*Ancestor)(nil),                    // 42: bivane.wire.v1.Ancestor
-	(*Page)(nil),                        // 43: bivane.wire.v1.Page
-	(*Location)(nil),                    // 44: bivane.wire.v1.Location
-	(*Error)(nil),                       // 45: bivane.wire.v1.Error
-	(*Interest)(nil),                    // 46: bivane.wire.v1.Interest
-	(*Delivery)(nil),                    // 47: bivane.wire.v1.Delivery
-	(*VerifiedShardCommand_Update)(nil), // 48: bivane.wire.v1.VerifiedShardCommand.Update
-	(*PublishSummaries)(nil),            // 49: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),                   // 50: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),               // 51: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),                 // 52: bivane.wire.v1.ReadChanges
-	(*Node)(nil),                        // 53: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),                 // 54: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),                      // 55: bivane.wire.v1.Record
-	(*Summary)(nil),                     // 56: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),                 // 57: bivane.wire.v1.SummaryPage
+	(*Revoke)(nil),                      // 5: bivane.wire.v1.Revoke
+	(*EarlyRead)(nil),                   // 6: bivane.wire.v1.EarlyRead
+	(*Append)(nil),                      // 7: bivane.wire.v1.Append
+	(*Parking)(nil),                     // 8: bivane.wire.v1.Parking
+	(*ParkedUpdate)(nil),                // 9: bivane.wire.v1.ParkedUpdate
+	(*SnapshotGuard)(nil),               // 10: bivane.wire.v1.SnapshotGuard
+	(*CompactedSize)(nil),               // 11: bivane.wire.v1.CompactedSize
+	(*Read)(nil),                        // 12: bivane.wire.v1.Read
+	(*HistoryRead)(nil),                 // 13: bivane.wire.v1.HistoryRead
+	(*HistoryHead)(nil),                 // 14: bivane.wire.v1.HistoryHead
+	(*Version)(nil),                     // 15: bivane.wire.v1.Version
+	(*CachedContent)(nil),               // 16: bivane.wire.v1.CachedContent
+	(*Fragment)(nil),                    // 17: bivane.wire.v1.Fragment
+	(*ContentChunk)(nil),                // 18: bivane.wire.v1.ContentChunk
+	(*Snapshot)(nil),                    // 19: bivane.wire.v1.Snapshot
+	(*SnapshotBase)(nil),                // 20: bivane.wire.v1.SnapshotBase
+	(*CompactionSource)(nil),            // 21: bivane.wire.v1.CompactionSource
+	(*Create)(nil),                      // 22: bivane.wire.v1.Create
+	(*Delete)(nil),                      // 23: bivane.wire.v1.Delete
+	(*Locate)(nil),                      // 24: bivane.wire.v1.Locate
+	(*Move)(nil),                        // 25: bivane.wire.v1.Move
+	(*Relocate)(nil),                    // 26: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),                // 27: bivane.wire.v1.ShardCommand
+	(*StopRegistration)(nil),            // 28: bivane.wire.v1.StopRegistration
+	(*VerifiedShardCommand)(nil),        // 29: bivane.wire.v1.VerifiedShardCommand
+	(*ShardRead)(nil),                   // 30: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),              // 31: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil),          // 32: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),                   // 33: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),                // 34: bivane.wire.v1.ShardListing
+	(*Backup)(nil),                      // 35: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),               // 36: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),                // 37: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),                     // 38: bivane.wire.v1.Restore
+	(*Response)(nil),                    // 39: bivane.wire.v1.Response
+	(*Timing)(nil),                      // 40: bivane.wire.v1.Timing
+	(*Ack)(nil),                         // 41: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 42: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 43: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 44: bivane.wire.v1.Page
+	(*Location)(nil),                    // 45: bivane.wire.v1.Location
+	(*Error)(nil),                       // 46: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 47: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 48: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 49: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 50: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 51: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 52: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 53: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 54: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 55: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 56: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 57: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 58: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	4,  // 0: bivane.wire.v1.Request.residency:type_name -> bivane.wire.v1.Residency
-	6,  // 1: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
-	11, // 2: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
-	18, // 3: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	21, // 4: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	22, // 5: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	23, // 6: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	24, // 7: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	26, // 8: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	29, // 9: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	30, // 10: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	32, // 11: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	37, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	25, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	49, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	50, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	51, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	52, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
-	12, // 18: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
-	3,  // 19: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
-	10, // 20: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	9,  // 21: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
-	7,  // 22: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
-	19, // 23: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	46, // 24: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	15, // 25: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	34, // 26: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	42, // 27: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
-	43, // 28: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	16, // 29: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	45, // 30: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	20, // 31: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	19, // 32: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	53, // 33: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	54, // 34: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	54, // 35: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	54, // 36: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	55, // 37: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	56, // 38: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
-	27, // 39: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
-	48, // 40: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
-	31, // 41: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	54, // 42: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	35, // 43: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	18, // 44: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	41, // 45: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	8,  // 46: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	36, // 47: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	45, // 48: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	55, // 49: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	40, // 50: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	43, // 51: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	44, // 52: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	55, // 53: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	16, // 54: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	33, // 55: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	35, // 56: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	34, // 57: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	8,  // 58: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	57, // 59: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
-	13, // 60: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
-	14, // 61: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
-	39, // 62: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
-	18, // 63: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	41, // 64: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	55, // 65: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 66: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 67: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 68: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	43, // 69: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	45, // 70: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	7,  // 1: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
+	12, // 2: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
+	19, // 3: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
+	22, // 4: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	23, // 5: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	24, // 6: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	25, // 7: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	27, // 8: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	30, // 9: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	31, // 10: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	33, // 11: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	38, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	26, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	50, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	51, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	52, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	53, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	13, // 18: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
+	5,  // 19: bivane.wire.v1.Request.revoke:type_name -> bivane.wire.v1.Revoke
+	3,  // 20: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
+	11, // 21: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	10, // 22: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
+	8,  // 23: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
+	20, // 24: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
+	47, // 25: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	16, // 26: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	35, // 27: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	43, // 28: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
+	44, // 29: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	17, // 30: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	46, // 31: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	21, // 32: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	20, // 33: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
+	54, // 34: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	55, // 35: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	55, // 36: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	55, // 37: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	56, // 38: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	57, // 39: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	28, // 40: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
+	49, // 41: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	32, // 42: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	55, // 43: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	36, // 44: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	19, // 45: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	42, // 46: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	9,  // 47: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	37, // 48: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	46, // 49: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	56, // 50: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	41, // 51: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	44, // 52: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	45, // 53: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	56, // 54: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	17, // 55: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	34, // 56: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	36, // 57: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	35, // 58: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	9,  // 59: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	58, // 60: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	14, // 61: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
+	15, // 62: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
+	40, // 63: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
+	19, // 64: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	42, // 65: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	56, // 66: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 67: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 68: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 69: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	44, // 70: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	46, // 71: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -5133,23 +5213,24 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_ListDocuments)(nil),
 		(*Request_ReadChanges)(nil),
 		(*Request_HistoryRead)(nil),
+		(*Request_Revoke)(nil),
 	}
-	file_bivane_wire_v1_request_proto_msgTypes[3].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[6].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[8].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[4].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[7].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[9].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[10].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[31].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[11].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[32].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[40].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[43].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[33].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[41].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

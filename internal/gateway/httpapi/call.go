@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -48,6 +50,8 @@ type call struct {
 	bodyConsumed bool
 	// deadline, unless it is nil, ends the wait for the owner before the fabric's own timeout.
 	deadline <-chan time.Time
+	// revocation is set once the call's token has been revoked.
+	revocation atomic.Pointer[protocol.Error]
 }
 
 // readBody returns the request body.
@@ -72,7 +76,7 @@ func (c *call) readBody(limit int, tooLarge *protocol.Error) (data []byte, failu
 	default:
 		failure = protocol.NewError(protocol.CodeInvalidRequest, "the request body is incomplete: %v", err)
 	}
-	return data, failure
+	return data, cmp.Or(c.revocation.Load(), failure)
 }
 
 // submitRequest runs request at the document's owner.

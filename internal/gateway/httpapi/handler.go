@@ -148,6 +148,7 @@ func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 	}
 	c.target.Subject, c.target.IsBot, c.target.MayAppend = grant.Subject(), grant.IsBot(), grant.Allows(c.target.DocumentID, auth.Write)
 	c.target.Tenant = grant.Tenant()
+	defer c.watchRevocation(grant, auth.Scope{ID: c.target.DocumentID, IsPrefix: selected.isForPrefix})()
 	if failure = c.parseInput(selected); failure != nil {
 		return failure
 	}

@@ -83,8 +83,8 @@ func (c *call) readChanges() *protocol.Error {
 			return failure
 		}
 		if len(page.GetChanges()) > 0 || page.GetMore() || !c.waitForNextPoll(waitUntil) {
-			if page == nil {
-				return failure
+			if revocation := c.revocation.Load(); revocation != nil || page == nil {
+				return cmp.Or(revocation, failure)
 			}
 			writeJSON(c.response, http.StatusOK, page.ToJSON())
 			return nil

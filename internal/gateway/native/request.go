@@ -20,6 +20,10 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) {
 		c.handleYjsRequest(id, request)
 		return
 	}
+	if request.GetRevoke() != nil {
+		c.handleRevoke(id, request)
+		return
+	}
 	if request.GetCopy() != nil {
 		c.handleCopy(id, request)
 		return

@@ -134,7 +134,7 @@ func (s *session) authorizeToken(token string) *protocol.Error {
 		s.stopWatch()
 	}
 	s.grant = grant
-	s.stopWatch = c.config.Verifier.Watch(grant, func() {
+	s.stopWatch = c.config.Verifier.Watch(grant, s.documentID, func() {
 		c.sendMessage(&protocol.ServerMessage{
 			Id: s.id, Body: &protocol.ServerMessage_TokenExpiring{TokenExpiring: &protocol.TokenExpiring{}},
 		})

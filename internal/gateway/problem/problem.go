@@ -18,6 +18,8 @@ var statusByCode = map[string]int{
 	protocol.CodeTokenMissing:        http.StatusUnauthorized,
 	protocol.CodeTokenInvalid:        http.StatusUnauthorized,
 	protocol.CodeTokenExpired:        http.StatusUnauthorized,
+	protocol.CodeTokenRevoked:        http.StatusUnauthorized,
+	protocol.CodeTooManyRevocations:  http.StatusConflict,
 	protocol.CodePermissionDenied:    http.StatusForbidden,
 	protocol.CodeClientIDTaken:       http.StatusForbidden,
 	protocol.CodeOriginForbidden:     http.StatusForbidden,

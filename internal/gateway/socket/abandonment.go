@@ -22,6 +22,13 @@ func AttachConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, getBacklogConn(conn))
 }
 
+// CloseConnection closes the connection of r, which ends a read or write that its handler is blocked in.
+func CloseConnection(r *http.Request) {
+	if conn, found := r.Context().Value(connKey{}).(*backlogConn); found {
+		conn.Close()
+	}
+}
+
 // peerState is what the kernel knows of a connection's other end.
 type peerState struct {
 	hasClosed bool

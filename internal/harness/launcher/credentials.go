@@ -18,7 +18,7 @@ import (
 
 const (
 	tokenKeyFileName = "token.pub"
-	tokenLifetime    = 7 * 24 * time.Hour
+	tokenLifetime    = auth.DefaultMaxLifetime
 )
 
 func (c *Cluster) getCertificatePath(name string) string {

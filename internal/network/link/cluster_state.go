@@ -16,11 +16,11 @@ var errStateMissing = errors.New("peer did not send the requested cluster state"
 
 // stateExchange synchronizes the cluster state over one connection.
 type stateExchange struct {
-	stream, lazyStream *clusterstate.Stream
+	stream, lazyStream, revocationStream *clusterstate.Stream
 	// heldFrames wait while stream is behind. They have been acknowledged.
 	heldFrames []*wire.Frame
 	// These make the next frame carry the changes of their stream, even if it has no message.
-	needsChanges, needsLazyChanges bool
+	needsChanges, needsLazyChanges, needsRevocations bool
 }
 
 // State returns the node's copy of the cluster state, which links synchronize with their peers.
@@ -63,7 +63,8 @@ func (c *connection) attachState(frame *wire.Frame) {
 		c.state.lazyStream.ResendAll()
 	}
 	frame.LazyUpdate = c.state.lazyStream.BuildUpdate(frame.Number, c.sent.acknowledgedNumber, c.state.needsLazyChanges)
-	c.state.needsChanges, c.state.needsLazyChanges = false, false
+	frame.RevocationUpdate = c.state.revocationStream.BuildUpdate(frame.Number, c.sent.acknowledgedNumber, c.state.needsRevocations)
+	c.state.needsChanges, c.state.needsLazyChanges, c.state.needsRevocations = false, false, false
 }
 
 func (m *Manager) handleStateChange(changed []*wire.ClusterEntry) {
@@ -86,7 +87,8 @@ func (c *connection) deliverAfterState(frame *wire.Frame) {
 		// The peer compares digests, as it does after each start. An old or empty disk so catches up at once.
 		c.peer.SendLazyState()
 	}
-	if c.state.stream.NeedsFrame(c.sent.acknowledgedNumber) || c.state.lazyStream.NeedsFrame(c.sent.acknowledgedNumber) {
+	if c.state.stream.NeedsFrame(c.sent.acknowledgedNumber) || c.state.lazyStream.NeedsFrame(c.sent.acknowledgedNumber) ||
+		c.state.revocationStream.NeedsFrame(c.sent.acknowledgedNumber) {
 		c.scheduleFrame()
 	}
 	if c.state.stream.IsBehind() {

@@ -113,7 +113,7 @@ type pathMeasurements struct {
 func (m *Manager) newConnection(peer *Peer, address string) *connection {
 	return &connection{
 		manager: m, peer: peer, address: address, phase: phaseQueued,
-		state: stateExchange{stream: m.state.NewStream(), lazyStream: m.lazyState.NewStream()},
+		state: stateExchange{stream: m.state.NewStream(), lazyStream: m.lazyState.NewStream(), revocationStream: m.revocations.NewStream()},
 	}
 }
 

@@ -45,6 +45,9 @@ type Manager struct {
 
 	state, lazyState *clusterstate.Table
 	stateSubscribers []func([]*wire.ClusterEntry)
+	revocations      *clusterstate.Table
+	// OnRevocations receives the entries that each merge into Revocations has changed.
+	OnRevocations func(changed []*wire.ClusterEntry)
 
 	self *Peer
 	// peers and peersByName have the same peers, and never lose one.
@@ -88,6 +91,8 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 	m.uplink.initialize(m)
 	m.state = clusterstate.Load(env, disk.TableClusterEntry, m.handleStateChange)
 	m.lazyState = clusterstate.Load(env, disk.TableLazyEntry, func([]*wire.ClusterEntry) {})
+	m.OnRevocations = func([]*wire.ClusterEntry) {}
+	m.revocations = clusterstate.Load(env, disk.TableRevocation, func(changed []*wire.ClusterEntry) { m.OnRevocations(changed) })
 	// The stored entry of this node's own name is its disk's start counter.
 	m.localBoot = localBoot{env: env, bootEntry: newBootEntry(env.Self, m.getBootEntry(env.Self.Name).GetVersion()+1, env.BootID)}
 	m.state.MergeEntries(m.localBoot.bootEntry)

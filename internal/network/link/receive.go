@@ -118,6 +118,7 @@ func (c *connection) receiveFrame(frame *wire.Frame) {
 		return
 	}
 	c.state.lazyStream.HandleUpdate(frame.LazyUpdate)
+	c.state.revocationStream.HandleUpdate(frame.RevocationUpdate)
 	c.state.stream.HandleUpdate(frame.ClusterUpdate)
 	if hasNewHello && !c.isClosed() {
 		c.handleHello(frame)

@@ -14,6 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/node/fabric"
+	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/storage"
 )
 
@@ -46,6 +47,7 @@ type Config struct {
 	AllowPlainHTTP             bool
 	TokenKeyFiles              []string
 	TokenIssuer, TokenAudience string
+	MaxTokenLifetime           time.Duration
 	AllowedOrigins             []string
 
 	Replicas, MaxReplicas, TransferMbit, CacheMB, MemoryMB int
@@ -92,6 +94,7 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 		"public keys that verify tokens (required unless both HTTP ports are on loopback)")
 	keys.StringVar(&c.TokenIssuer, "token-issuer", "", "required iss claim of tokens")
 	keys.StringVar(&c.TokenAudience, "token-audience", "", "required aud claim of tokens")
+	keys.DurationVar(&c.MaxTokenLifetime, "max-token-lifetime", auth.DefaultMaxLifetime, "longest time from a token's iat to its exp, and so the lifetime of a revocation")
 	keys.StringSliceVar(&c.AllowedOrigins, "allowed-origins", nil, "origins of the web pages that may call the client port")
 	keys.IntVar(&c.Replicas, "replicas", 3, "replicas of each document, 3 or 5")
 	keys.IntVar(&c.MaxReplicas, "max-replicas", fabric.DefaultMaxReplicas, "stored replicas at which the node is full")
@@ -121,7 +124,7 @@ func (c *Config) ListSharedSettings() map[string]string {
 		"replicas": fmt.Sprint(c.Replicas), "max_replicas": fmt.Sprint(c.MaxReplicas), "transfer_mbit": fmt.Sprint(c.TransferMbit),
 		"cache_mb": fmt.Sprint(c.CacheMB), "memory_mb": fmt.Sprint(c.GetRuntimeBytes()>>20 + c.CacheMB + executableMB),
 		"max_connections": fmt.Sprint(c.MaxConnections), "messages_per_second": fmt.Sprint(c.MessagesPerSecond),
-		"token_issuer": c.TokenIssuer, "token_audience": c.TokenAudience,
+		"token_issuer": c.TokenIssuer, "token_audience": c.TokenAudience, "max_token_lifetime": c.MaxTokenLifetime.String(),
 		"allowed_origins": strings.Join(slices.Sorted(slices.Values(c.AllowedOrigins)), ","),
 		"placement":       c.Placement, "stop_timeout": c.StopTimeout.String(), "log_level": c.LogLevel,
 	}

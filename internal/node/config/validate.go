@@ -54,6 +54,7 @@ func (c *Config) validateKeys() (err error) {
 	if len(c.TokenKeyFiles) == 0 && c.TokenIssuer+c.TokenAudience != "" {
 		check("token_key_files", errors.New("a value is required with token_issuer or token_audience"))
 	}
+	check("max_token_lifetime", checkDuration(c.MaxTokenLifetime, time.Minute))
 	_, originError := origin.NewPolicy(c.AllowedOrigins, len(c.TokenKeyFiles) == 0)
 	check("allowed_origins", originError)
 	check("replicas", checkOneOf(c.Replicas, 3, 5))

@@ -23,6 +23,7 @@ import (
 	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/network/peerclock"
+	"github.com/bivane/fabric/internal/network/revocation"
 	"github.com/bivane/fabric/internal/operations"
 	"github.com/bivane/fabric/internal/operations/maintenance"
 	"github.com/bivane/fabric/internal/placement"
@@ -60,6 +61,8 @@ type Config struct {
 	StartsUnfinalized bool
 	Observer          Observer
 	Archive           archive.Config
+	// Revocations is nil at a node without token keys.
+	Revocations revocation.Observer
 }
 
 // The causes that Observer.OnOwnership reports.
@@ -100,6 +103,7 @@ type Fabric struct {
 	links       *link.Manager
 	overlay     *overlay.Overlay
 	membership  *membership.Membership
+	revocations *revocation.Registry
 	engine      *replication.Engine
 	recovery    *recovery.Recovery
 	migrator    *migration.Migrator
@@ -144,6 +148,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.membership = membership.New(env, f.links, f.overlay, handler.handleMembershipChange)
 	wasFormat2 := upgrade.MigrateClusterState(env, f.overlay, f.membership)
 	f.membership.Start()
+	f.revocations = revocation.NewRegistry(env, f.links, f.overlay, config.Revocations)
 	f.engine = replication.NewEngine(env, f.links, handler, handler)
 	f.recovery = recovery.New(env, f.links, f.membership, f.engine, handler)
 	f.migrator = migration.New(env, f.links, f.engine, migration.Config{BytesPerSecond: config.TransferBytesPerSecond}, handler)
@@ -349,6 +354,8 @@ func (p entryPoint) Submit(documentID string, request *wire.Request, done func(*
 		failure := cmp.Or(wiring{p.fabric}.CheckReady(),
 			wire.NewError(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "%v", env.ClusterVersion.CheckFeature("reading or copying a version")))
 		env.Clock.Schedule(0, func() { done(&wire.Response{Error: failure}) })
+	case request.GetRevoke() != nil:
+		p.fabric.revocations.Revoke(request.GetRevoke(), documentID, request.Tenant, func(failure *wire.Error) { done(&wire.Response{Error: failure}) })
 	case request.GetHistoryRead() != nil:
 		p.fabric.archive.Reader.ReadHistory(documentID, request, done)
 	default:
@@ -367,6 +374,9 @@ func (f *Fabric) Overlay() *overlay.Overlay { return f.overlay }
 
 // Membership returns the cluster-wide state.
 func (f *Fabric) Membership() *membership.Membership { return f.membership }
+
+// Revocations returns the revocations of tokens.
+func (f *Fabric) Revocations() *revocation.Registry { return f.revocations }
 
 // Operations returns the entry point of operators' commands.
 func (f *Fabric) Operations() *operations.Manager { return f.operations }

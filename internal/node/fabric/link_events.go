@@ -77,7 +77,11 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 	case *wire.Message_Routed, *wire.Message_Overlay:
 		w.overlay.HandleMessage(from, message)
 	case *wire.Message_WallTime:
+		// A node serves no client before it has an answer, so it then knows whether it has missed a revocation.
+		from.SendRevocations()
 		peerclock.HandleQuery(w.env, from, message)
+	case *wire.Message_Revocation:
+		w.revocations.HandleCopy(from, message)
 	case *wire.Message_OperatorRequest:
 		w.operations.HandleRequest(from, message)
 	default:

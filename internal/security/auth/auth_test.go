@@ -70,13 +70,15 @@ func TestMalformedAndForgedTokensAreInvalid(t *testing.T) {
 
 func TestClusterAccessNeedsAdminOnEmptyPrefix(t *testing.T) {
 	issuer, admin := authtest.NewIssuer(t), []auth.Permission{auth.Admin}
-	require.Nil(t, issuer.Verifier.AuthorizeCluster(issuer.SignClaims(auth.Claims{Prefix: new(""), Permissions: admin}, time.Hour)))
+	_, refusal := issuer.Verifier.AuthorizeCluster(issuer.SignClaims(auth.Claims{Prefix: new(""), Permissions: admin}, time.Hour))
+	require.Nil(t, refusal)
 	for _, claims := range []auth.Claims{
 		{Prefix: new("team/"), Permissions: admin},
 		{Document: new(""), Permissions: admin},
 		{Prefix: new(""), Permissions: []auth.Permission{auth.Write, auth.Snapshot}},
 	} {
-		require.Equal(t, protocol.CodePermissionDenied, issuer.Verifier.AuthorizeCluster(issuer.SignClaims(claims, time.Hour)).GetCode())
+		_, refusal := issuer.Verifier.AuthorizeCluster(issuer.SignClaims(claims, time.Hour))
+		require.Equal(t, protocol.CodePermissionDenied, refusal.GetCode())
 	}
 }
 
@@ -118,7 +120,7 @@ func TestKeyRotation(t *testing.T) {
 	}
 	grant, _ := verifier.Authorize(oldToken, "notes", auth.Read)
 	ended := make(chan *protocol.Error, 1)
-	defer verifier.Watch(grant, nil, func(failure *protocol.Error) { ended <- failure })()
+	defer verifier.Watch(grant, "notes", nil, func(failure *protocol.Error) { ended <- failure })()
 
 	require.NoError(t, reloadKeys(readFile(t, old.PublicKeyFile)+readFile(t, next.PublicKeyFile)))
 	require.ErrorContains(t, reloadKeys(readFile(t, next.PrivateKeyFile)), "only public keys")
@@ -140,7 +142,7 @@ func TestWatchedTokenWarnsAndExpires(t *testing.T) {
 		events := make(chan time.Duration)
 		token := issuer.SignClaims(newClaims(), time.Hour)
 		grant, _ := issuer.Verifier.Authorize(token, "notes", auth.Write)
-		issuer.Verifier.Watch(grant, func() { events <- time.Since(startedAt) }, func(*protocol.Error) { events <- time.Since(startedAt) })
+		issuer.Verifier.Watch(grant, "notes", func() { events <- time.Since(startedAt) }, func(*protocol.Error) { events <- time.Since(startedAt) })
 		require.Equal(t, []time.Duration{time.Hour - 30*time.Second, time.Hour}, []time.Duration{<-events, <-events})
 		require.Equal(t, protocol.CodeTokenExpired, getRefusal(issuer.Verifier, token), "the cached grant expires too")
 	})

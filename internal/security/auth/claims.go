@@ -71,6 +71,10 @@ func (c *Claims) UnmarshalJSON(data []byte) error {
 			}
 		}
 	}
+	// An "iat" that is not in seconds counts as missing, so that every revocation applies.
+	if json.Unmarshal(values["iat"], &c.IssuedAt) != nil || c.IssuedAt != nil && c.IssuedAt.Unix() > maxExpirySeconds {
+		c.IssuedAt = nil
+	}
 	if _, found := values["aud"]; found && c.Audience == nil {
 		c.Audience = jwt.ClaimStrings{} // An empty audience includes no node.
 	}

@@ -41,7 +41,7 @@ func TestRemovingTheOnlyKeyOfOneFileRevokesIt(t *testing.T) {
 		oldToken := old.SignClaims(newClaims(), time.Hour)
 		grant, _ := verifier.Authorize(oldToken, "notes", auth.Read)
 		ended := make(chan *protocol.Error, 1)
-		defer verifier.Watch(grant, nil, func(failure *protocol.Error) { ended <- failure })()
+		defer verifier.Watch(grant, "notes", nil, func(failure *protocol.Error) { ended <- failure })()
 
 		removeKeys(old.PublicKeyFile)
 		for _, expected := range []string{protocol.CodeUnavailable, protocol.CodeUnavailable, protocol.CodeTokenInvalid} {

@@ -32,6 +32,8 @@ type Config struct {
 	Issuer, Audience string
 	// ReadClock returns the time by which tokens expire. The default is time.Now.
 	ReadClock func() time.Time
+	// GetMaxLifetime returns the longest time from "iat" to "exp", or 0 for no limit, which is the default.
+	GetMaxLifetime func() time.Duration
 }
 
 // Verifier checks tokens. It is safe for concurrent use. A nil Verifier allows everything.
@@ -40,8 +42,12 @@ type Verifier struct {
 	parser *jwt.Parser
 	keySet atomic.Pointer[keySet]
 
-	mutex   sync.Mutex
-	watches map[*watch]struct{}
+	revocations revocations
+
+	// mutex precedes that of revocations.
+	mutex sync.Mutex
+	// watches is indexed by subject.
+	watches map[string]map[*watch]struct{}
 }
 
 // NewVerifier loads the keys of config.
@@ -52,6 +58,9 @@ func NewVerifier(config Config) (*Verifier, error) {
 	if config.ReadClock == nil {
 		config.ReadClock = time.Now
 	}
+	if config.GetMaxLifetime == nil {
+		config.GetMaxLifetime = func() time.Duration { return 0 }
+	}
 	options := []jwt.ParserOption{
 		jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}), jwt.WithStrictDecoding(), jwt.WithTimeFunc(config.ReadClock),
 		jwt.WithExpirationRequired(), jwt.WithLeeway(notBeforeLeeway), jwt.WithIssuer(config.Issuer),
@@ -59,7 +68,8 @@ func NewVerifier(config Config) (*Verifier, error) {
 	if config.Audience != "" {
 		options = append(options, jwt.WithAudience(config.Audience))
 	}
-	verifier := &Verifier{config: config, parser: jwt.NewParser(options...), watches: map[*watch]struct{}{}}
+	verifier := &Verifier{config: config, parser: jwt.NewParser(options...), watches: map[string]map[*watch]struct{}{}}
+	verifier.revocations.times = map[string]map[string]int64{}
 	verifier.keySet.Store(&keySet{files: make([]keyFile, len(config.KeyFiles))})
 	if err := verifier.Reload(); err != nil {
 		return nil, err
@@ -69,31 +79,37 @@ func NewVerifier(config Config) (*Verifier, error) {
 
 // Authorize returns the grant of token if it includes permission on documentID.
 func (v *Verifier) Authorize(token, documentID string, permission Permission) (*Grant, *protocol.Error) {
-	grant, failure := v.verifyToken(token)
+	grant, failure := v.verifyInScope(token, Scope{ID: documentID})
 	if failure == nil && !grant.Allows(documentID, permission) {
 		return nil, protocol.NewError(protocol.CodePermissionDenied, "the token does not grant %q on document %q", permission, documentID)
 	}
 	return grant, failure
 }
 
-// AuthorizeCluster returns nil if token grants Admin on the empty prefix.
-func (v *Verifier) AuthorizeCluster(token string) *protocol.Error {
+// AuthorizeCluster returns the grant of token if it includes Admin on the empty prefix.
+func (v *Verifier) AuthorizeCluster(token string) (*Grant, *protocol.Error) {
 	return v.authorizeEmptyPrefix(token, Admin)
 }
 
-// AuthorizeMonitoring returns nil if token grants Monitor on the empty prefix.
-func (v *Verifier) AuthorizeMonitoring(token string) *protocol.Error {
+// AuthorizeMonitoring is AuthorizeCluster for Monitor.
+func (v *Verifier) AuthorizeMonitoring(token string) (*Grant, *protocol.Error) {
 	return v.authorizeEmptyPrefix(token, Monitor)
 }
 
-func (v *Verifier) authorizeEmptyPrefix(token string, permission Permission) *protocol.Error {
-	_, failure := v.AuthorizePrefix(token, "", permission)
-	return failure
+// authorizeEmptyPrefix obeys only the revocations of the empty prefix, so that no tenant's admin can lock an operator out.
+func (v *Verifier) authorizeEmptyPrefix(token string, permission Permission) (*Grant, *protocol.Error) {
+	return v.authorizeScope(token, Scope{}, permission)
 }
 
 // AuthorizePrefix is Authorize for every document that prefix covers.
 func (v *Verifier) AuthorizePrefix(token, prefix string, permission Permission) (*Grant, *protocol.Error) {
-	grant, failure := v.verifyToken(token)
+	return v.authorizeScope(token, Scope{ID: prefix, IsPrefix: true}, permission)
+}
+
+// authorizeScope requires a token with a prefix that covers scope.ID.
+func (v *Verifier) authorizeScope(token string, scope Scope, permission Permission) (*Grant, *protocol.Error) {
+	prefix := scope.ID
+	grant, failure := v.verifyInScope(token, scope)
 	if failure != nil || grant.claims.Prefix != nil && grant.Allows(prefix, permission) {
 		return grant, failure
 	}
@@ -101,6 +117,17 @@ func (v *Verifier) AuthorizePrefix(token, prefix string, permission Permission) 
 		return nil, protocol.NewError(protocol.CodePermissionDenied, "the token does not grant %q on the empty prefix", permission)
 	}
 	return nil, protocol.NewError(protocol.CodePermissionDenied, "the token does not grant %q on the prefix %q", permission, prefix)
+}
+
+func (v *Verifier) verifyInScope(token string, scope Scope) (*Grant, *protocol.Error) {
+	grant, failure := v.verifyToken(token)
+	if failure != nil || v == nil {
+		return grant, failure
+	}
+	if failure := v.revocations.checkGrant(grant, scope); failure != nil {
+		return nil, failure
+	}
+	return grant, nil
 }
 
 func (v *Verifier) verifyToken(token string) (*Grant, *protocol.Error) {
@@ -127,8 +154,12 @@ func (v *Verifier) verifyToken(token string) (*Grant, *protocol.Error) {
 		}
 		keySet.grants.Add(token, grant)
 	}
-	if v.getLifetime(grant) <= 0 {
+	now := v.config.ReadClock()
+	if !grant.claims.ExpiresAt.After(now) {
 		return nil, errExpired
+	}
+	if failure := v.checkLifetime(&grant.claims, now); failure != nil {
+		return nil, failure
 	}
 	return grant, nil
 }

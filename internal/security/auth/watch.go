@@ -15,6 +15,8 @@ var errKeyRemoved = protocol.NewError(protocol.CodeTokenExpired, "the key that s
 // watch follows one grant. Verifier.mutex guards it.
 type watch struct {
 	grant *Grant
+	scope Scope
+	// timer is nil if the watch ends only at a revocation.
 	timer *time.Timer
 	// warningLifetime is the remaining lifetime at which onExpiring is due.
 	warningLifetime time.Duration
@@ -23,26 +25,44 @@ type watch struct {
 	onEnd      func(*protocol.Error)
 }
 
-// Watch calls onEnd when grant expires or its key is removed, and onExpiring, unless it is nil,
+// Watch calls onEnd when grant expires, is revoked for documentID or loses its key, and onExpiring, unless it is nil,
 // shortly before the expiry. Each runs at most once, on its own goroutine.
-func (v *Verifier) Watch(grant *Grant, onExpiring func(), onEnd func(*protocol.Error)) (stop func()) {
+func (v *Verifier) Watch(grant *Grant, documentID string, onExpiring func(), onEnd func(*protocol.Error)) (stop func()) {
 	if v == nil {
 		return func() {}
 	}
 	lifetime := v.getLifetime(grant)
-	w := &watch{grant: grant, onExpiring: onExpiring, onEnd: onEnd, warningLifetime: min(expiryWarning, lifetime/2)}
+	w := &watch{grant: grant, scope: Scope{ID: documentID}, onExpiring: onExpiring, onEnd: onEnd, warningLifetime: min(expiryWarning, lifetime/2)}
 
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.watches[w] = struct{}{}
 	w.timer = time.AfterFunc(lifetime-w.warningLifetime, func() {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
-		if _, active := v.watches[w]; active {
+		if _, active := v.watches[grant.Subject()][w]; active {
 			v.checkWatch(w)
 		}
 	})
-	v.checkWatch(w) // A Reload may have removed the key since Authorize.
+	return v.addWatch(w)
+}
+
+// WatchRevocation is Watch for a single request, which may outlast the expiry of its token.
+func (v *Verifier) WatchRevocation(grant *Grant, scope Scope, onRevoked func(*protocol.Error)) (stop func()) {
+	if v == nil || grant.Subject() == "" {
+		return func() {}
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.addWatch(&watch{grant: grant, scope: scope, onEnd: onRevoked})
+}
+
+func (v *Verifier) addWatch(w *watch) (stop func()) {
+	subject := w.grant.Subject()
+	if v.watches[subject] == nil {
+		v.watches[subject] = map[*watch]struct{}{}
+	}
+	v.watches[subject][w] = struct{}{}
+	v.checkWatch(w) // The grant may have ended since Authorize.
 	return func() {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
@@ -51,15 +71,22 @@ func (v *Verifier) Watch(grant *Grant, onExpiring func(), onEnd func(*protocol.E
 }
 
 func (v *Verifier) removeWatch(w *watch) {
-	w.timer.Stop()
-	delete(v.watches, w)
+	if w.timer != nil {
+		w.timer.Stop()
+	}
+	subject := w.grant.Subject()
+	if delete(v.watches[subject], w); len(v.watches[subject]) == 0 {
+		delete(v.watches, subject)
+	}
 }
 
 func (v *Verifier) recheckWatches() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	for w := range v.watches {
-		v.checkWatch(w)
+	for _, watches := range v.watches {
+		for w := range watches {
+			v.checkWatch(w)
+		}
 	}
 }
 
@@ -67,6 +94,10 @@ func (v *Verifier) recheckWatches() {
 func (v *Verifier) checkWatch(w *watch) {
 	lifetime := v.getLifetime(w.grant)
 	switch {
+	case v.revocations.checkGrant(w.grant, w.scope) != nil:
+		v.removeWatch(w)
+		go w.onEnd(errRevoked)
+	case w.timer == nil:
 	case lifetime <= 0:
 		v.removeWatch(w)
 		go w.onEnd(errExpired)

@@ -291,6 +291,15 @@ export class Client extends Emitter<ClientEvents> {
     return watchChanges(readPage, options, this.context.connector.closeSignal);
   }
 
+  /**
+   * Ends the sessions of `subject` on the documents that `prefix` covers, and makes nodes refuse there every token
+   * that `subject` has been issued so far. `getToken` is called with `prefix`, and must grant "admin" on it.
+   */
+  async revoke(subject: string, prefix: string, options: RequestOptions = {}): Promise<void> {
+    validation.validateRevokedSubject(subject);
+    await this.runPrefixOperation(prefix, { revoke: { subject } }, options);
+  }
+
   /** Returns the document's owner and replicas, confirmed by the owner. */
   async locate(documentId: string, options: RequestOptions = {}): Promise<protocol.Location> {
     return (await this.runOperation(documentId, { locate: {} }, options)).location!;

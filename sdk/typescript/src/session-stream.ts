@@ -5,7 +5,7 @@ import type { Connector } from "./connector.ts";
 import { decodeError, hasErrorCode, isTransientError, type BivaneError } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
 import type * as protocol from "./protocol.ts";
-import { disputeExpiry } from "./token.ts";
+import { disputeExpiry, UNUSABLE_TOKEN_CODES } from "./token.ts";
 
 /** The session that a SessionStream carries. */
 export interface SessionStreamListener {
@@ -95,7 +95,7 @@ export class SessionStream {
         signal.throwIfAborted();
         await raceAbort(this.runStream(connection, this.token), signal);
       } catch (error) {
-        const isTokenRefused = hasErrorCode(error, "token_expired", "token_invalid");
+        const isTokenRefused = hasErrorCode(error, "token_expired", ...UNUSABLE_TOKEN_CODES);
         const isTokenStale = isTokenRefused && this.wasTokenAccepted;
         if (connection && this.token && !isTokenStale) disputeExpiry(connection, this.token, error);
         if (isTokenRefused) this.discardToken();
@@ -136,7 +136,7 @@ export class SessionStream {
     let isFirstMessage = true;
     const handleMessage = (message: protocol.ServerMessage) => {
       const error = message.closed && decodeError(message.closed);
-      if (isFirstMessage && hasErrorCode(error, "permission_denied", "token_invalid")) {
+      if (isFirstMessage && hasErrorCode(error, "permission_denied", ...UNUSABLE_TOKEN_CODES)) {
         this.listener.handleRefusedOpen();
       }
       isFirstMessage = false;

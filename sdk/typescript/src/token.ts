@@ -6,6 +6,9 @@ import { validateToken } from "./validation.ts";
 
 const TOKEN_TIMEOUT_MS = 10_000;
 
+/** These refusals of a token are final, unless a node has accepted the same token before. */
+export const UNUSABLE_TOKEN_CODES = ["token_invalid", "token_revoked"];
+
 /**
  * Returns a current JWT for `documentId`. A failure is retried with backoff, unless it is a
  * BivaneError that is not retryable.

@@ -71,6 +71,12 @@ export function validateClientId(clientId: string): void {
   );
 }
 
+/** Throws "invalid_request" unless `subject` can be revoked. */
+export function validateRevokedSubject(subject: string): void {
+  if (isValidId(subject)) return;
+  throw new BivaneError("invalid_request", `subject must be 1 to ${MAX_ID_BYTES} bytes of UTF-8`);
+}
+
 /** Throws "invalid_request" unless `site` can name a site. */
 export function validateSiteName(site: string): void {
   if (isValidId(site)) return;

@@ -103,7 +103,7 @@ func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDel
 }
 
 func (c *connection) watchToken(grant *auth.Grant) {
-	c.stopWatchingToken = c.handler.config.Verifier.Watch(grant, c.socket.RequestToken, c.handleTokenEnd)
+	c.stopWatchingToken = c.handler.config.Verifier.Watch(grant, c.room.documentID, c.socket.RequestToken, c.handleTokenEnd)
 }
 
 // joinRoom takes the options that the client and its token determine. leaveRoom must follow.

@@ -538,7 +538,16 @@ export interface Request {
     | ListVersions
     | undefined;
   /** Needs "write". */
-  copy?: Copy | undefined;
+  copy?:
+    | Copy
+    | undefined;
+  /** document_id is a prefix, which may be empty. Needs "admin" on that prefix. */
+  revoke?: Revoke | undefined;
+}
+
+/** Revoke ends the sessions of a subject under the prefix, and refuses there the tokens that it has been issued so far. */
+export interface Revoke {
+  subject: string;
 }
 
 /** ListDocuments asks for the next documents that the prefix covers, in the order of their IDs' UTF-8 bytes. */
@@ -3262,6 +3271,7 @@ function createBaseRequest(): Request {
     readChanges: undefined,
     listVersions: undefined,
     copy: undefined,
+    revoke: undefined,
   };
 }
 
@@ -3305,6 +3315,9 @@ export const Request: MessageFns<Request> = {
     }
     if (message.copy !== undefined) {
       Copy.encode(message.copy, writer.uint32(2730).fork()).join();
+    }
+    if (message.revoke !== undefined) {
+      Revoke.encode(message.revoke, writer.uint32(4162).fork()).join();
     }
     return writer;
   },
@@ -3424,6 +3437,60 @@ export const Request: MessageFns<Request> = {
             }
 
             message.copy = Copy.decode(reader, reader.uint32());
+            continue;
+          }
+          case 520: {
+            if (tag !== 4162) {
+              break;
+            }
+
+            message.revoke = Revoke.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseRevoke(): Revoke {
+  return { subject: "" };
+}
+
+export const Revoke: MessageFns<Revoke> = {
+  encode(message: Revoke, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.subject !== "") {
+      writer.uint32(10).string(message.subject);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Revoke {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseRevoke();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.subject = reader.string();
             continue;
           }
         }

@@ -1,0 +1,165 @@
+package endtoend
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/harness/emulation"
+	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
+	"github.com/bivane/fabric/internal/security/auth"
+)
+
+// tokenCluster is a cluster that requires tokens.
+type tokenCluster struct {
+	*launcher.Cluster
+	t *testing.T
+}
+
+func startTokenCluster(t *testing.T, siteCount int) tokenCluster {
+	return tokenCluster{launchertest.Start(t, launcher.Config{Map: launchertest.SelectSites(t, siteCount), Placement: "static", RequiresTokens: true}), t}
+}
+
+func (c tokenCluster) signToken(subject, prefix string, permission auth.Permission) string {
+	claims := auth.Claims{Prefix: &prefix, Permissions: []auth.Permission{permission}}
+	claims.Subject, claims.IssuedAt, claims.ExpiresAt = subject, jwt.NewNumericDate(time.Now()), jwt.NewNumericDate(time.Now().Add(time.Hour))
+	token, err := auth.SignToken(c.TokenKey(), &claims)
+	require.NoError(c.t, err)
+	return token
+}
+
+func (c tokenCluster) connectClient(node *launcher.Node, getToken func() string) *client.Client {
+	connected, err := client.New(client.Config{
+		Sites: []client.Site{{Name: node.Site, URLs: []string{node.ClientURL}}},
+		Token: func(context.Context, string) (string, error) { return getToken(), nil },
+	})
+	require.NoError(c.t, err)
+	c.t.Cleanup(connected.Close)
+	return connected
+}
+
+func (c tokenCluster) startRequest(node *launcher.Node, token, methodAndPath string, body io.Reader) (*http.Response, error) {
+	method, path, _ := strings.Cut(methodAndPath, " ")
+	request, err := http.NewRequestWithContext(newContext(c.t), method, node.ClientURL+path, body)
+	require.NoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Accept-Encoding", "identity")
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+// getCode returns the code of a refusal, "ok", or the error of the connection.
+func (c tokenCluster) getCode(node *launcher.Node, token, methodAndPath string, body io.Reader) string {
+	response, err := c.startRequest(node, token, methodAndPath, body)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	refusal := struct{ Code string }{"ok"}
+	_ = json.NewDecoder(response.Body).Decode(&refusal) // A success may have no body.
+	return refusal.Code
+}
+
+func TestRevocationEndsEveryKindOfAccessAtAnotherSite(t *testing.T) {
+	c := startTokenCluster(t, 3)
+	node, token := c.Nodes()[1], c.signToken("ann", "", auth.Admin)
+	ann := c.connectClient(node, func() string { return token })
+	revoked, elsewhere := openSession(t, ann, "team/a", client.SessionOptions{}), openSession(t, ann, "other/a", client.SessionOptions{})
+	for _, session := range []*client.Session{revoked, elsewhere} {
+		appendEdits(t, session, "before")
+	}
+	socket, _, err := websocket.Dial(newContext(t), "ws"+strings.TrimPrefix(node.ClientURL, "http")+"/yjs/team%2Fy?token="+token, nil)
+	require.NoError(t, err)
+	defer func() { _ = socket.CloseNow() }()
+	require.Equal(t, "ok", c.getCode(node, token, "POST /v1/docs/team%2Flarge/edits", nil))
+	require.Equal(t, "ok", c.getCode(node, token, "PUT /v1/docs/team%2Flarge/snapshot?seq=1", bytes.NewReader(make([]byte, 24<<20))))
+	download, err := c.startRequest(node, token, "GET /v1/docs/team%2Flarge?after=0", nil)
+	require.NoError(t, err)
+	defer download.Body.Close()
+
+	polled, uploaded := make(chan string, 1), make(chan string, 1)
+	body, upload := io.Pipe()
+	go func() { polled <- c.getCode(node, token, "GET /v1/changes?prefix=team/empty/&wait_s=50", nil) }()
+	go func() { uploaded <- c.getCode(node, token, "POST /v1/docs/team%2Fa/edits", body) }()
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
+			_, err = upload.Write([]byte("x"))
+		}
+	}()
+
+	backend := c.connectClient(c.Nodes()[0], func() string { return c.signToken("backend", "team/", auth.Admin) })
+	require.NoError(t, backend.Revoke(newContext(t), "ann", "team/"))
+
+	require.Equal(t, protocol.CodeTokenRevoked, <-polled)
+	require.NotEqual(t, "ok", <-uploaded)
+	for err == nil {
+		_, _, err = socket.Read(newContext(t))
+	}
+	require.ErrorContains(t, err, protocol.CodeTokenRevoked)
+	if _, err = revoked.Submit([]byte("after")); err == nil {
+		err = revoked.Flush(newContext(t))
+	}
+	require.Equal(t, protocol.CodeTokenRevoked, client.GetErrorCode(err))
+	appendEdits(t, elsewhere, "after")
+	_, err = io.Copy(io.Discard, download.Body)
+	require.Error(t, err, "the download continued")
+	appendEdits(t, openSession(t, c.connectClient(node, func() string { return c.signToken("ann", "team/", auth.Write) }), "team/c", client.SessionOptions{}), "after")
+	page, err := backend.Read(newContext(t), "team/a", client.ReadOptions{})
+	require.NoError(t, err)
+	require.Len(t, page.Edits, 1)
+}
+
+func TestNodeThatMissedARevocationNeverServesItsToken(t *testing.T) {
+	c := startTokenCluster(t, 5)
+	nodes, token := c.Nodes(), c.signToken("ann", "team/", auth.Write)
+	require.Equal(t, "ok", c.getCode(nodes[0], token, "PUT /v1/docs/team%2Fa", nil))
+	require.NoError(t, c.AddFault(t.Context(), "cut", emulation.Fault{Nodes: []string{nodes[3].Name}, Isolate: true}))
+	require.NoError(t, nodes[4].Kill())
+	require.Equal(t, "ok", c.getCode(nodes[0], c.Token(), "POST /v1/revocations", strings.NewReader(`{"subject": "ann", "prefix": "team"}`)))
+
+	require.NoError(t, errors.Join(nodes[4].Start(), c.RemoveFault(t.Context(), "cut")))
+	for code, ctx := "", newContext(t); code != protocol.CodeTokenRevoked; code = c.getCode(nodes[4], token, "GET /v1/docs/team%2Fa", nil) {
+		require.NotEqual(t, "ok", code)
+		require.NoError(t, ctx.Err())
+	}
+	require.Eventually(t, func() bool {
+		return c.getCode(nodes[3], token, "GET /v1/docs/team%2Fa", nil) == protocol.CodeTokenRevoked
+	}, testTimeout, 50*time.Millisecond)
+}
+
+func TestRevocationRequestIsChecked(t *testing.T) {
+	c := startTokenCluster(t, 3)
+	node, admin := c.Nodes()[0], c.signToken("backend", "team/", auth.Admin)
+	for body, expected := range map[string]string{
+		`{"subject": "ann", "prefix": "team/sub/"}`:                "ok",
+		`{"subject": "ann", "prefix": ""}`:                         protocol.CodePermissionDenied,
+		`{"subject": "ann", "prefix": "other/"}`:                   protocol.CodePermissionDenied,
+		`{"subject": "ann"}`:                                       protocol.CodeInvalidRequest,
+		`{"subject": "", "prefix": "team/"}`:                       protocol.CodeInvalidRequest,
+		`{"subject": 7, "prefix": "team/"}`:                        protocol.CodeInvalidRequest,
+		`{"subject": "ann", "prefix": "team/", "document": "a"}`:   protocol.CodeInvalidRequest,
+		`{"subject": "ann", "prefix": "team/"} {"subject": "bob"}`: protocol.CodeInvalidRequest,
+		"{\"subject\": \"\xe9\", \"prefix\": \"team/\"}":           protocol.CodeInvalidRequest,
+	} {
+		require.Equal(t, expected, c.getCode(node, admin, "POST /v1/revocations", strings.NewReader(body)), body)
+	}
+	body := strings.NewReader(`{"subject": "ann", "prefix": "team/"}`)
+	require.Equal(t, protocol.CodePermissionDenied, c.getCode(node, c.signToken("bob", "team/", auth.Write), "POST /v1/revocations", body))
+
+	token := c.signToken("bob", "team/", auth.Write)
+	output, err := c.RunCommand(t.Context(), "doc", "revoke", "bob", "--prefix", "team/", "--url", node.ClientURL, "--token", admin)
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, protocol.CodeTokenRevoked, c.getCode(node, token, "PUT /v1/docs/team%2Fa", nil))
+}
