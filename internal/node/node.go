@@ -248,7 +248,7 @@ func (n *node) buildTransportConfig() transport.Config {
 	return transport.Config{
 		Listener: n.platform.WrapListener(n.peerListener), Credentials: n.secrets.credentials,
 		Now: n.loop.Now, Logger: n.logger, Admission: n.loop.Admission(),
-		Dial: n.platform.Dial, LookupHost: net.DefaultResolver.LookupHost, MaxInboundHandshakes: n.descriptors.peerHandshakes,
+		Dial: n.platform.Dial, LookupHost: n.platform.LookupHost, MaxInboundHandshakes: n.descriptors.peerHandshakes,
 		MaxConnections: n.descriptors.peerConnections + n.descriptors.clientConnections,
 	}
 }

@@ -21,7 +21,9 @@ type Platform struct {
 	// FS holds data_dir.
 	FS vfs.FS
 	// Dial connects to a peer, and WrapListener adapts the listener of the peer port.
-	Dial         func(ctx context.Context, address string) (net.Conn, error)
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// LookupHost returns the hosts that Dial receives for a name.
+	LookupHost   func(ctx context.Context, name string) ([]string, error)
 	WrapListener func(net.Listener) net.Listener
 	// GetWallTime returns the calendar time of the fabric.
 	GetWallTime func() time.Time
@@ -44,7 +46,8 @@ type PlatformLoader func(settings *config.Config, self *wire.Node) (Platform, er
 // NewSystemPlatform returns the operating system's disk, network and clock.
 func NewSystemPlatform() Platform {
 	return Platform{
-		FS: storage.DiskFS, Dial: nonblocking.Dial, GetWallTime: time.Now, NetworkWarning: describeNetworkLimit(),
+		FS: storage.DiskFS, Dial: nonblocking.Dial, LookupHost: net.DefaultResolver.LookupHost,
+		GetWallTime: time.Now, NetworkWarning: describeNetworkLimit(),
 		WrapListener: func(listener net.Listener) net.Listener { return nonblocking.Listener{Listener: listener} },
 	}
 }

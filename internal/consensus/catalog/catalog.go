@@ -39,6 +39,7 @@ type Catalog struct {
 	cache     *stateCache
 	index     placementIndex
 	marks     recoveryMarks
+	pointers  pointerFilter
 	// dormantGroupIDs has the groups of the dormant replicas by key.
 	dormantGroupIDs map[string][]uint64
 	// inactive has the Quarantined and the Unregistered replicas by key.
@@ -58,6 +59,7 @@ func Open(env *host.Environment, links *link.Manager) *Catalog {
 	c.loadInactive(Unregistered)
 	c.loadInactive(Quarantined)
 	c.loadDormant()
+	c.loadPointerFilter()
 	c.scanTable(Active, "", func(key string, value []byte) bool {
 		added := c.setEntry(key, value)
 		c.indexEntry(added, c.decodeEntry(added))

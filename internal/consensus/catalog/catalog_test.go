@@ -392,3 +392,18 @@ func TestDecodedRecordsShareTheirNodes(t *testing.T) {
 	require.True(t, proto.Equal(record, first))
 	require.Same(t, first.Configuration.Members[1].Node, second.Configuration.FormerOwners[1])
 }
+
+func TestEveryForwardingPointerIsFoundAfterARestart(t *testing.T) {
+	f, record := newFixture(), newState(1, 2, 3).Record
+	makeKey := func(index int) string { return location.DocumentKey(fmt.Sprint(index)) }
+	const count = maxFilterScanCount + 100
+	for index := range count {
+		f.WriteForwardingPointer(makeKey(index), record)
+	}
+	for _, current := range []fixture{f, f.reopen()} {
+		for index := range count {
+			require.NotNil(t, current.ReadForwardingPointer(makeKey(index)), index)
+		}
+		require.Nil(t, current.ReadForwardingPointer(makeKey(count)))
+	}
+}

@@ -102,6 +102,8 @@ type Engine struct {
 	// loaded holds the same replicas in a deterministic order.
 	loaded []*Replica
 	tails  *tailCache
+	// lastStorageID is 0 until allocateStorageID has drawn the first one.
+	lastStorageID storageID
 	// flushQueue holds the replicas with work for the end of the turn.
 	flushQueue []*Replica
 	// outbox serves the steps of all replicas, so it stays in the processor's cache.

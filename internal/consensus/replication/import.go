@@ -39,7 +39,7 @@ type Import struct {
 
 // NewImport starts an import for the group of key, from its retained copy if there is one.
 func (e *Engine) NewImport(key string) *Import {
-	started := &Import{engine: e, key: key, id: storageID(e.env.NewID()), earlierDamageCount: len(e.damage.acknowledged)}
+	started := &Import{engine: e, key: key, id: e.allocateStorageID(key), earlierDamageCount: len(e.damage.acknowledged)}
 	if retained := e.takeCopy(key); retained != nil {
 		started.id, started.hasPairs = storageID(retained.StorageId), true
 		started.historyID, started.truncatedIndex, started.lastIndex = retained.HistoryId, retained.TruncatedIndex, retained.LastIndex

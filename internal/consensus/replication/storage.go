@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 )
@@ -17,9 +18,22 @@ const (
 	storagePrefixLength = 9
 	entryKeyLength      = storagePrefixLength + 9
 
-	logSection   = 'l'
-	valueSection = 'v'
+	logSection   = disk.LogSection
+	valueSection = disk.ValueSection
 )
+
+// allocateStorageID returns an unused ID for a replica of key. Those of one boot count up from a random number, so new documents
+// are adjacent in the store, and compactions rarely rewrite older ones with them.
+func (e *Engine) allocateStorageID(key string) storageID {
+	if location.IsShardKey(key) && e.env.ClusterVersion.IsFinalized() {
+		return storageID(e.env.NewID() + 1) // See disk.GetPrefixLength.
+	}
+	if e.lastStorageID == 0 {
+		e.lastStorageID = storageID(e.env.NewID())
+	}
+	e.lastStorageID += 2
+	return e.lastStorageID
+}
 
 func (id storageID) makeKey(suffix ...byte) []byte {
 	return append(disk.TableReplicaData.NumericKey(uint64(id)), suffix...)

@@ -2,6 +2,7 @@
 package nodeplatform
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"time"
@@ -34,6 +35,8 @@ func Load(settings *config.Config, self *wire.Node) (node.Platform, error) {
 	runtime.GOMAXPROCS(emulator.Processors)
 	platform.FS = emulator.NewFS(platform.FS, settings.DataDirectory)
 	platform.Dial, platform.WrapListener = emulator.Dial, emulator.WrapListener
+	// The emulated network knows its nodes by their advertised addresses.
+	platform.LookupHost = func(_ context.Context, name string) ([]string, error) { return []string{name}, nil }
 	platform.GetWallTime = func() time.Time { return time.Now().Add(emulator.ClockOffset()) }
 	platform.Observer.OnOwnership, platform.OnTurnEnd = ownership.recordEvent, ownership.flushEvents
 	platform.AdminActions = map[string]func() error{admin.PathReloadFaults: emulator.ReloadFaults}

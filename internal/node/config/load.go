@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,11 +28,16 @@ var expectedValues = map[string]string{
 	"duration":    `a duration such as "20s"`,
 }
 
+// The default cache_mb grows by 1/cacheDivisor of memory_mb above its default, since the indexes of a large store need room.
+const cacheDivisor = 16
+
 // Load returns the validated configuration. The flags from AddFlags override the environment, which
 // overrides the TOML file at path, if any. Relative paths in the file start at its directory.
 func Load(path string, flags *pflag.FlagSet) (*Config, error) {
 	config := &Config{Reload: func() (*Config, error) { return Load(path, flags) }}
 	keys := config.bindKeys()
+	defaultCacheMB := config.CacheMB
+	config.CacheMB = math.MinInt // It keeps this value unless a source sets it.
 	if path != "" {
 		if err := applyFile(keys, path); err != nil {
 			return nil, fmt.Errorf("config file %s: %w", path, err)
@@ -51,6 +57,9 @@ func Load(path string, flags *pflag.FlagSet) (*Config, error) {
 	if configuredCAFile != "" && configuredCAFile != config.CAFile && !flags.Changed("ca-file") {
 		// Commands on the same machine read BIVANE_CA_FILE as an authority for HTTPS, which must not admit peers.
 		config.CAFile, config.FallbackCAFile = configuredCAFile, config.CAFile
+	}
+	if config.CacheMB == math.MinInt {
+		config.CacheMB = defaultCacheMB + max(0, config.MemoryMB-defaultMemoryMB)/cacheDivisor
 	}
 	if err := config.validateKeys(); err != nil {
 		return nil, err

@@ -114,3 +114,11 @@ func TestEveryKeyIsDocumented(t *testing.T) {
 		require.True(t, strings.Contains(string(page), "`"+formatKey(key.Name)+"`"), key.Name)
 	})
 }
+
+func TestDefaultCacheGrowsWithTheMemoryBudget(t *testing.T) {
+	for settings, expectedMB := range map[string]int{"": 16, "memory_mb = 512": 16, "memory_mb = 3072": 144, "memory_mb = 3072\ncache_mb = 16": 16} {
+		config, err := loadText(t, minimalFile+settings)
+		require.NoError(t, err)
+		require.Equal(t, expectedMB, config.CacheMB, settings)
+	}
+}
