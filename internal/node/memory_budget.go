@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -11,8 +12,6 @@ import (
 )
 
 const (
-	// garbagePercent halves the collector's CPU time, for a heap of three times the live objects.
-	garbagePercent = 200
 	// livePercent of the runtime's memory may be live. The rest is the collector's headroom.
 	livePercent = 65
 	// limitPercent leaves slack below the budget, because the runtime's limit is soft.
@@ -29,14 +28,15 @@ type memoryBudget struct {
 	// runtimeBytes is the part of the budget that the Go runtime may use.
 	runtimeBytes int
 	hasCollected atomic.Bool
+	isPacing     bool
+	// These are from the last handleCollection.
+	counters        collectorCounters
+	headroomPercent int
 }
 
 // startMemoryBudget leaves a value that the operator has set in GOGC, and a lower limit in GOMEMLIMIT.
 func startMemoryBudget(controller *admission.Controller, runtimeBytes int) *memoryBudget {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbagePercent)
-	}
-	b := &memoryBudget{admission: controller, runtimeBytes: min(runtimeBytes, int(debug.SetMemoryLimit(-1)))}
+	b := &memoryBudget{admission: controller, runtimeBytes: min(runtimeBytes, int(debug.SetMemoryLimit(-1))), isPacing: os.Getenv("GOGC") == ""}
 	reserveHeap(b.runtimeBytes)
 	adviseHugePages(true)
 	b.handleCollection()
@@ -49,6 +49,11 @@ func (b *memoryBudget) handleCollection() {
 	runtimemetrics.Read(samples)
 	liveBytes := int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 	debug.SetMemoryLimit(int64(max(b.runtimeBytes*limitPercent/100, liveBytes+liveBytes*minGarbagePercent/100)))
+	if previous := b.counters; b.isPacing {
+		b.counters = readCollectorCounters()
+		b.headroomPercent = chooseHeadroomPercent(previous, b.counters, cmp.Or(b.headroomPercent, maxHeadroomPercent))
+		debug.SetGCPercent(b.headroomPercent)
+	}
 	b.admission.SetMemory(b.runtimeBytes*livePercent/100, liveBytes)
 	b.hasCollected.Store(true)
 	runtime.AddCleanup(new(*byte), (*memoryBudget).handleCollection, b)
