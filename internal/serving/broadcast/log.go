@@ -10,6 +10,8 @@ package broadcast
 import (
 	"slices"
 	"sort"
+
+	"github.com/bivane/fabric/internal/format/smallmap"
 )
 
 const (
@@ -42,7 +44,7 @@ type entry[K comparable, V any] struct {
 type Log[K comparable, V any] struct {
 	// entries ascend by version. versions has that of each key's one entry that is not superseded.
 	entries     []entry[K, V]
-	versions    map[K]uint64
+	versions    smallmap.Map[K, uint64]
 	lastVersion uint64
 	// garbageCount counts the changes and the closed readers since the last compaction.
 	garbageCount int
@@ -52,7 +54,7 @@ type Log[K comparable, V any] struct {
 // Apply records change. Deliver must follow.
 func (l *Log[K, V]) Apply(change Change[K, V]) {
 	added := entry[K, V]{Change: change, version: l.lastVersion + 1, firstVersion: l.lastVersion + 1}
-	if version, found := l.versions[change.Key]; found {
+	if version, found := l.versions.Find(change.Key); found {
 		index := l.findEntryAfter(version - 1)
 		added.firstVersion = l.entries[index].firstVersion
 		if len(l.entries)-index <= maxShiftCount {
@@ -61,10 +63,8 @@ func (l *Log[K, V]) Apply(change Change[K, V]) {
 			l.entries[index] = entry[K, V]{version: version, isSuperseded: true}
 		}
 	}
-	if l.versions == nil {
-		l.versions = map[K]uint64{}
-	}
-	l.entries, l.versions[change.Key], l.lastVersion = append(l.entries, added), added.version, added.version
+	l.entries, l.lastVersion = append(l.entries, added), added.version
+	l.versions.Set(change.Key, added.version)
 	l.due, l.current = append(l.due, l.current...), slices.Delete(l.current, 0, len(l.current))
 	l.countGarbage()
 }
@@ -95,7 +95,7 @@ func (l *Log[K, V]) findEntryAfter(version uint64) (index int) {
 
 // countGarbage compacts so rarely that the cost for each call is logarithmic.
 func (l *Log[K, V]) countGarbage() {
-	if l.garbageCount++; l.garbageCount > minGarbageCount+(len(l.versions)+l.readerCount)/2 {
+	if l.garbageCount++; l.garbageCount > minGarbageCount+(l.versions.Len()+l.readerCount)/2 {
 		l.compactEntries()
 	}
 }
@@ -112,7 +112,7 @@ func (l *Log[K, V]) compactEntries() {
 		index, _ := slices.BinarySearch(cursors, e.firstVersion)
 		isObsolete := index == len(cursors) || cursors[index] >= e.version
 		if isObsolete {
-			delete(l.versions, e.Key)
+			l.versions.Delete(e.Key)
 		}
 		return isObsolete
 	})

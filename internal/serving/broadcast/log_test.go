@@ -124,7 +124,7 @@ func TestStalledRecipientRetainsNoLaterChurn(t *testing.T) {
 		applyState(&log, key, 0, 10)
 		log.RemoveReader(addRecorder(&log, key).reader)
 	}
-	require.Less(t, len(log.entries)+len(log.versions)+len(log.due), 4*minGarbageCount)
+	require.Less(t, len(log.entries)+log.versions.Len()+len(log.due), 4*minGarbageCount)
 	stalled.isBlocked = false
 	deliverAll(&log, 0)
 	require.Empty(t, stalled.states)

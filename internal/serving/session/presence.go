@@ -45,25 +45,27 @@ type presenceEdge struct {
 
 // feedPresence is the presence of one feed.
 type feedPresence struct {
-	feed                    *feed
-	table                   presenceTable
-	upstream                presenceEdge
-	nextFlushAt             time.Duration
-	flushTimer, expiryTimer *host.Timer
-	// log has the flushed states for the sessions of a gateway feed.
-	log           broadcast.Log[string, *wire.Presence]
-	deliveryTimer *host.Timer
-	// isDeliveryPosted is set from that timer until its event.
+	feed        *feed
+	table       presenceTable
+	upstream    presenceEdge
+	nextFlushAt time.Duration
+	flushTimer  *host.Timer
+	// These are nil until their first use.
+	expiryTimer, deliveryTimer *host.Timer
+	// log has the flushed states for the sessions. It is nil except in a gateway feed.
+	log *broadcast.Log[string, *wire.Presence]
+	// isDeliveryPosted is set from deliveryTimer until its event.
 	isDeliveryPosted bool
 }
 
 func (f *feed) getPresence() *feedPresence {
 	if f.presence == nil {
-		p := &feedPresence{feed: f, table: presenceTable{entries: map[string][]presenceEntry{}, flushed: map[string][]presenceEntry{}}}
+		p := &feedPresence{feed: f}
 		p.upstream.isUpstream = true
 		p.flushTimer = f.manager.env.Clock.NewTimer(p.flushChanges)
-		p.expiryTimer = f.manager.env.Clock.NewTimer(p.removeExpired)
-		p.deliveryTimer = f.manager.env.Clock.NewTimer(p.postDelivery)
+		if f.tier == wire.Tier_TIER_GATEWAY {
+			p.log = &broadcast.Log[string, *wire.Presence]{}
+		}
 		f.presence = p
 		for _, opened := range f.sessions {
 			p.addReader(opened)
@@ -114,6 +116,9 @@ func (p *feedPresence) getTime() time.Duration { return p.feed.manager.env.Clock
 
 func (p *feedPresence) removeExpired() {
 	if next := p.table.removeExpired(p.getTime()); next != 0 {
+		if p.expiryTimer == nil {
+			p.expiryTimer = p.feed.manager.env.Clock.NewTimer(p.removeExpired)
+		}
 		p.expiryTimer.RunWithin(next - p.getTime())
 	}
 	p.scheduleFlush()
@@ -178,7 +183,7 @@ func (e *presenceEdge) addRefusal(clientID string) {
 
 // refuseState removes the states of clientID that have come from below, and tells their sources.
 func (p *feedPresence) refuseState(clientID string) {
-	for _, entry := range p.table.entries[clientID] {
+	for _, entry := range p.table.entries.Get(clientID) {
 		if entry.source.isUpstream {
 			continue
 		}
@@ -214,7 +219,7 @@ func (p *feedPresence) flushChanges() {
 		hasChanges = p.publishChanges(round.differences) || hasChanges
 	}
 	interval := minLocalInterval
-	if round.hasRemote || p.log.CountReaders() > 1 {
+	if round.hasRemote || p.log != nil && p.log.CountReaders() > 1 {
 		interval = minPresenceInterval
 	}
 	if hasChanges {

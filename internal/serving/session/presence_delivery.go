@@ -57,6 +57,9 @@ func (p *feedPresence) publishChanges(differences []presenceDifference) (hasChan
 
 func (p *feedPresence) deliverSlice() {
 	if delay, hasMore := p.log.Deliver(p.getTime(), presenceSliceBytes); hasMore {
+		if p.deliveryTimer == nil {
+			p.deliveryTimer = p.feed.manager.env.Clock.NewTimer(p.postDelivery)
+		}
 		p.deliveryTimer.RunWithin(max(delay, host.NextTurnDelay))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/smallmap"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -24,11 +25,11 @@ const (
 // its removal at one and its arrival at the other irrelevant, without clocks or tombstones.
 type presenceTable struct {
 	// entries holds each client's entries, the last changed one last. A slice is never modified.
-	entries        map[string][]presenceEntry
+	entries        smallmap.Map[string, []presenceEntry]
 	sizeBytes      int
 	lastClaimOrder uint64
 	// flushed holds, for each client that has changed since the last flush, its entries at that flush.
-	flushed map[string][]presenceEntry
+	flushed smallmap.Map[string, []presenceEntry]
 	// changedIDs has the keys of flushed, oldest first.
 	changedIDs []string
 }
@@ -48,7 +49,7 @@ func getPresenceBytes(state *wire.Presence) int {
 
 // canAdmit reports whether a session may make change. It may always keep or reduce the size of its state.
 func (t *presenceTable) canAdmit(source *presenceEdge, change *wire.Presence) bool {
-	growthBytes, entries := getPresenceBytes(change), t.entries[change.ClientId]
+	growthBytes, entries := getPresenceBytes(change), t.entries.Get(change.ClientId)
 	if index := findEntry(entries, source); index >= 0 {
 		growthBytes -= getPresenceBytes(entries[index].state)
 	}
@@ -58,12 +59,12 @@ func (t *presenceTable) canAdmit(source *presenceEdge, change *wire.Presence) bo
 // applyChange sets or removes the state of one client from source. A state for which the table has no capacity
 // only removes the previous one. The feed above has applied the same limit to its own states.
 func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence) (isApplied bool) {
-	previous := t.entries[change.ClientId]
+	previous := t.entries.Get(change.ClientId)
 	entries := slices.Clone(previous)
 	if index := findEntry(entries, source); index >= 0 {
 		if state := entries[index].state; !change.Removed && state.Subject == change.Subject && bytes.Equal(state.Data, change.Data) {
 			entries[index].expiresAt = 0
-			t.entries[change.ClientId] = entries
+			t.entries.Set(change.ClientId, entries)
 			return true
 		}
 		t.sizeBytes -= getPresenceBytes(entries[index].state)
@@ -75,12 +76,13 @@ func (t *presenceTable) applyChange(source *presenceEdge, change *wire.Presence)
 		t.sizeBytes += size
 		entries = append(entries, presenceEntry{source: source, state: change, claimOrder: t.assignClaimOrder(previous, change.Subject)})
 	}
-	if _, isChanged := t.flushed[change.ClientId]; !isChanged && len(previous)+len(entries) > 0 {
-		t.flushed[change.ClientId], t.changedIDs = previous, append(t.changedIDs, change.ClientId)
+	if _, isChanged := t.flushed.Find(change.ClientId); !isChanged && len(previous)+len(entries) > 0 {
+		t.flushed.Set(change.ClientId, previous)
+		t.changedIDs = append(t.changedIDs, change.ClientId)
 	}
-	t.entries[change.ClientId] = entries
+	t.entries.Set(change.ClientId, entries)
 	if len(entries) == 0 {
-		delete(t.entries, change.ClientId)
+		t.entries.Delete(change.ClientId)
 	}
 	return isApplied
 }
@@ -116,11 +118,11 @@ func findEntry(entries []presenceEntry, source *presenceEdge) int {
 
 // setExpiry makes the entries of source expire at deadline, unless they already expire.
 func (t *presenceTable) setExpiry(source *presenceEdge, deadline time.Duration) {
-	for clientID, entries := range t.entries {
+	for clientID, entries := range t.entries.All() {
 		if index := findEntry(entries, source); index >= 0 && entries[index].expiresAt == 0 {
 			entries = slices.Clone(entries)
 			entries[index].expiresAt = max(deadline, 1)
-			t.entries[clientID] = entries
+			t.entries.Set(clientID, entries)
 		}
 	}
 }
@@ -128,7 +130,7 @@ func (t *presenceTable) setExpiry(source *presenceEdge, deadline time.Duration) 
 // removeExpired returns the next expiry, or 0 without one.
 func (t *presenceTable) removeExpired(now time.Duration) (next time.Duration) {
 	changedCount := len(t.changedIDs)
-	for clientID, entries := range t.entries {
+	for clientID, entries := range t.entries.All() {
 		for _, entry := range entries {
 			switch {
 			case entry.expiresAt == 0:
@@ -139,7 +141,7 @@ func (t *presenceTable) removeExpired(now time.Duration) (next time.Duration) {
 			}
 		}
 	}
-	slices.Sort(t.changedIDs[changedCount:]) // The order of the map must have no effect.
+	slices.Sort(t.changedIDs[changedCount:])
 	return next
 }
 
@@ -164,8 +166,8 @@ type presenceDifference struct {
 func (t *presenceTable) takeDifferences(limitCount int) (differences []presenceDifference) {
 	taken := t.changedIDs[:min(limitCount, len(t.changedIDs))]
 	for _, clientID := range taken {
-		differences = append(differences, presenceDifference{clientID, t.flushed[clientID], t.entries[clientID]})
-		delete(t.flushed, clientID)
+		differences = append(differences, presenceDifference{clientID, t.flushed.Get(clientID), t.entries.Get(clientID)})
+		t.flushed.Delete(clientID)
 	}
 	t.changedIDs = slices.Delete(t.changedIDs, 0, len(taken))
 	return differences
@@ -175,8 +177,8 @@ func (t *presenceTable) hasDifferences() bool { return len(t.changedIDs) > 0 }
 
 // listAll returns the differences from an empty table to the flushed one, which later differences continue.
 func (t *presenceTable) listAll() (differences []presenceDifference) {
-	flushed := maps.Clone(t.entries)
-	maps.Copy(flushed, t.flushed)
+	flushed := maps.Collect(t.entries.All())
+	maps.Insert(flushed, t.flushed.All())
 	for _, clientID := range slices.Sorted(maps.Keys(flushed)) {
 		differences = append(differences, presenceDifference{clientID: clientID, after: flushed[clientID]})
 	}

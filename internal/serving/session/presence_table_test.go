@@ -12,18 +12,18 @@ import (
 
 // Other gateways have admitted these states, so only the table's own limit applies.
 func TestPresenceTableIsBounded(t *testing.T) {
-	table := presenceTable{entries: map[string][]presenceEntry{}, flushed: map[string][]presenceEntry{}}
+	table := presenceTable{}
 	source, data := &presenceEdge{}, make([]byte, service.MaxPresenceBytes)
 	for index := range 2 * maxPresenceTableBytes / len(data) {
 		table.applyChange(source, &wire.Presence{ClientId: strconv.Itoa(index), Data: data})
 	}
-	require.LessOrEqual(t, len(table.entries)*len(data), maxPresenceTableBytes)
-	require.Greater(t, len(table.entries)*len(data), maxAdmittedPresenceBytes)
+	require.LessOrEqual(t, table.entries.Len()*len(data), maxPresenceTableBytes)
+	require.Greater(t, table.entries.Len()*len(data), maxAdmittedPresenceBytes)
 }
 
 // Otherwise a neighbour would keep a state whose removal no difference reports.
 func TestCompleteStateOmitsUnflushedChanges(t *testing.T) {
-	table := presenceTable{entries: map[string][]presenceEntry{}, flushed: map[string][]presenceEntry{}}
+	table := presenceTable{}
 	source := &presenceEdge{}
 	flushed := &wire.Presence{ClientId: "b", Data: []byte("1")}
 	table.applyChange(source, flushed)

@@ -1,10 +1,10 @@
 package protocol
 
 import (
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/smallmap"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 )
@@ -27,13 +27,13 @@ type AwarenessTable struct {
 	// timeout is the age from which a state is not listed. Only clients that predate Open.yjs reach it.
 	timeout time.Duration
 	// states and tombstones are indexed by Yjs client, and are disjoint.
-	states     map[uint64]awarenessState
-	tombstones map[uint64]tombstone
+	states     smallmap.Map[uint64, awarenessState]
+	tombstones smallmap.Map[uint64, tombstone]
 	// sessions is indexed by session ID.
-	sessions map[string]sessionAwareness
+	sessions smallmap.Map[string, sessionAwareness]
 	// announcerCounts counts the entries in sessions for each Yjs client, and subjectCounts for each of its subjects.
-	announcerCounts map[uint64]int
-	subjectCounts   map[clientSubject]int
+	announcerCounts smallmap.Map[uint64, int]
+	subjectCounts   smallmap.Map[clientSubject, int]
 }
 
 type clientSubject struct {
@@ -72,10 +72,7 @@ type tombstone struct {
 
 // NewAwarenessTable returns an empty table.
 func NewAwarenessTable(timeout time.Duration) AwarenessTable {
-	return AwarenessTable{
-		timeout: timeout, states: map[uint64]awarenessState{}, tombstones: map[uint64]tombstone{}, sessions: map[string]sessionAwareness{},
-		announcerCounts: map[uint64]int{}, subjectCounts: map[clientSubject]int{},
-	}
+	return AwarenessTable{timeout: timeout}
 }
 
 // ApplyPresence returns the changes for clients in order, and whether a new session has announced a known client.
@@ -84,7 +81,7 @@ func (t *AwarenessTable) ApplyPresence(presence map[string]*wire.Presence) (chan
 		// Presence that is not an awareness update belongs to another application, and has no entries.
 		entries, _ := yjs.ParseAwareness(change.Data, MaxSessionEntries)
 		entries = slices.DeleteFunc(entries, func(entry yjs.AwarenessEntry) bool { return entry.State == nil })
-		if _, isKnown := t.sessions[sessionID]; !isKnown && len(entries) > 0 {
+		if _, isKnown := t.sessions.Find(sessionID); !isKnown && len(entries) > 0 {
 			subject, found := t.findOwner(entries[0].Client)
 			hasReconnect = hasReconnect || found && subject == change.Subject
 		}
@@ -98,43 +95,45 @@ func (t *AwarenessTable) ApplyPresence(presence map[string]*wire.Presence) (chan
 
 // replaceSession removes the states that a session no longer announces.
 func (t *AwarenessTable) replaceSession(sessionID string, next sessionAwareness) (removals []AwarenessChange) {
-	for _, previous := range t.sessions[sessionID].entries {
-		if state := t.states[previous.Client]; state.sessionID == sessionID && (!next.hasClient(state.Client) || next.subject != state.subject) {
-			delete(t.states, state.Client)
-			if len(t.tombstones) < maxTombstones {
-				t.tombstones[state.Client] = tombstone{state.Clock, state.subject, time.Now()}
+	for _, previous := range t.sessions.Get(sessionID).entries {
+		if state := t.states.Get(previous.Client); state.sessionID == sessionID && (!next.hasClient(state.Client) || next.subject != state.subject) {
+			t.states.Delete(state.Client)
+			if t.tombstones.Len() < maxTombstones {
+				t.tombstones.Set(state.Client, tombstone{state.Clock, state.subject, time.Now()})
 			}
 			removals = append(removals, AwarenessChange{yjs.AwarenessEntry{Client: state.Client, Clock: state.Clock}, sessionID})
 		}
 	}
-	t.countEntries(t.sessions[sessionID], -1)
+	t.countEntries(t.sessions.Get(sessionID), -1)
 	t.countEntries(next, 1)
-	t.sessions[sessionID] = next
+	t.sessions.Set(sessionID, next)
 	if len(next.entries) == 0 {
-		delete(t.sessions, sessionID)
+		t.sessions.Delete(sessionID)
 	}
 	return removals
 }
 
 func (t *AwarenessTable) countEntries(session sessionAwareness, delta int) {
 	for _, entry := range session.entries {
-		addCount(t.announcerCounts, entry.Client, delta)
-		addCount(t.subjectCounts, clientSubject{entry.Client, session.subject}, delta)
+		addCount(&t.announcerCounts, entry.Client, delta)
+		addCount(&t.subjectCounts, clientSubject{entry.Client, session.subject}, delta)
 	}
 }
 
-func addCount[K comparable](counts map[K]int, key K, delta int) {
-	if counts[key] += delta; counts[key] == 0 {
-		delete(counts, key)
+func addCount[K comparable](counts *smallmap.Map[K, int], key K, delta int) {
+	if count := counts.Get(key) + delta; count == 0 {
+		counts.Delete(key)
+	} else {
+		counts.Set(key, count)
 	}
 }
 
 func (t *AwarenessTable) acceptEntries(sessionID string) (accepted []AwarenessChange) {
-	session := t.sessions[sessionID]
+	session := t.sessions.Get(sessionID)
 	for _, entry := range session.entries {
-		if state, found := t.states[entry.Client]; (!found || entry.Clock > state.Clock) && !t.HasOtherOwner(entry.Client, session.subject) {
-			t.states[entry.Client] = awarenessState{entry, sessionID, session.subject, time.Now()}
-			delete(t.tombstones, entry.Client)
+		if state, found := t.states.Find(entry.Client); (!found || entry.Clock > state.Clock) && !t.HasOtherOwner(entry.Client, session.subject) {
+			t.states.Set(entry.Client, awarenessState{entry, sessionID, session.subject, time.Now()})
+			t.tombstones.Delete(entry.Client)
 			accepted = append(accepted, AwarenessChange{entry, sessionID})
 		}
 	}
@@ -142,10 +141,10 @@ func (t *AwarenessTable) acceptEntries(sessionID string) (accepted []AwarenessCh
 }
 
 func (t *AwarenessTable) findOwner(client uint64) (subject string, found bool) {
-	if state, found := t.states[client]; found {
+	if state, found := t.states.Find(client); found {
 		return state.subject, true
 	}
-	removed, found := t.tombstones[client]
+	removed, found := t.tombstones.Find(client)
 	return removed.subject, found
 }
 
@@ -154,13 +153,13 @@ func (t *AwarenessTable) HasOtherOwner(client uint64, subject string) bool {
 	if owner, found := t.findOwner(client); found {
 		return owner != subject
 	}
-	return t.announcerCounts[client] > t.subjectCounts[clientSubject{client, subject}]
+	return t.announcerCounts.Get(client) > t.subjectCounts.Get(clientSubject{client, subject})
 }
 
 // ListStates returns the states of all sessions but excludedSessionID.
 func (t *AwarenessTable) ListStates(excludedSessionID string) (entries []yjs.AwarenessEntry) {
 	now := time.Now()
-	for _, state := range t.states {
+	for _, state := range t.states.All() {
 		if state.sessionID != excludedSessionID && now.Sub(state.changedAt) < t.timeout {
 			entries = append(entries, state.AwarenessEntry)
 		}
@@ -170,17 +169,21 @@ func (t *AwarenessTable) ListStates(excludedSessionID string) (entries []yjs.Awa
 
 // GetClock returns the clock of the client's state.
 func (t *AwarenessTable) GetClock(client uint64) (clock uint64, found bool) {
-	state, found := t.states[client]
+	state, found := t.states.Find(client)
 	return state.Clock, found
 }
 
 // GetRemovedClock returns the clock at which the client has left, if that was recently.
 func (t *AwarenessTable) GetRemovedClock(client uint64) (clock uint64, found bool) {
-	removed, found := t.tombstones[client]
+	removed, found := t.tombstones.Find(client)
 	return removed.clock, found
 }
 
 // ExpireTombstones forgets the clients that have left over tombstoneLifetime before now.
 func (t *AwarenessTable) ExpireTombstones(now time.Time) {
-	maps.DeleteFunc(t.tombstones, func(_ uint64, removed tombstone) bool { return now.Sub(removed.removedAt) > tombstoneLifetime })
+	for client, removed := range t.tombstones.All() {
+		if now.Sub(removed.removedAt) > tombstoneLifetime {
+			t.tombstones.Delete(client)
+		}
+	}
 }

@@ -56,7 +56,7 @@ func (c *connection) handleAwareness(payload []byte) {
 // entry that it receives, so validating those would cost as much as members times changes.
 func (c *connection) isEcho(entry yjs.AwarenessEntry) bool {
 	clock, found := c.room.awareness.GetClock(entry.Client)
-	return found && entry.Clock <= clock && c.member.announcements[entry.Client] == nil
+	return found && entry.Clock <= clock && c.member.announcements.Get(entry.Client) == nil
 }
 
 func (r *room) announceEntries(c *connection, entries []yjs.AwarenessEntry) {
@@ -74,7 +74,7 @@ func (r *room) announceEntries(c *connection, entries []yjs.AwarenessEntry) {
 
 // admitEntry reports whether entry changes what the connection announces.
 func (r *room) admitEntry(c *connection, entry yjs.AwarenessEntry) bool {
-	if own, found := c.member.announcements[entry.Client]; found || entry.State == nil {
+	if own, found := c.member.announcements.Find(entry.Client); found || entry.State == nil {
 		return found && (entry.Clock > own.Clock || entry.Clock == own.Clock && entry.State == nil)
 	}
 	if r.awareness.HasOtherOwner(entry.Client, c.subject) {
@@ -88,7 +88,7 @@ func (r *room) admitEntry(c *connection, entry yjs.AwarenessEntry) bool {
 	// younger than the clients of other gateways.
 	removedClock, found := r.awareness.GetRemovedClock(entry.Client)
 	isStale := found && entry.Clock <= removedClock
-	if isStale || !found && len(c.member.announcements) == 0 {
+	if isStale || !found && c.member.announcements.Len() == 0 {
 		c.sendOwnRemoval(entry.Client, max(entry.Clock, removedClock))
 	}
 	return !isStale
@@ -96,23 +96,23 @@ func (r *room) admitEntry(c *connection, entry yjs.AwarenessEntry) bool {
 
 func (r *room) replaceAnnouncement(c *connection, entry yjs.AwarenessEntry) {
 	m := &c.member
-	announced := m.announcements[entry.Client]
-	if entry.State == nil || announced == nil && len(m.announcements) >= yprotocol.MaxSessionEntries {
+	announced := m.announcements.Get(entry.Client)
+	if entry.State == nil || announced == nil && m.announcements.Len() >= yprotocol.MaxSessionEntries {
 		m.withdrawAnnouncement(entry.Client)
 		return
 	}
 	if announced == nil {
 		announced = r.newAnnouncement(c, entry.Client)
-		m.announcements[entry.Client] = announced
+		m.announcements.Set(entry.Client, announced)
 	}
 	entry.State = bytes.Clone(entry.State)
 	announced.AwarenessEntry = entry
 	announced.lease.Renew()
-	if len(m.announcements) == 1 && len(entry.State) < service.MaxPresenceBytes/2 {
+	if m.announcements.Len() == 1 && len(entry.State) < service.MaxPresenceBytes/2 {
 		return
 	}
 	// A relayed state that does not fit still arrives through its own tab's connection.
-	for client := range m.announcements {
+	for client := range m.announcements.All() {
 		if client != c.identity.GetYjsClient() && len(m.encodePresence()) > service.MaxPresenceBytes {
 			m.withdrawAnnouncement(client)
 		}
@@ -134,18 +134,18 @@ func (r *room) newAnnouncement(c *connection, client uint64) *announcement {
 }
 
 func (m *member) withdrawAnnouncement(client uint64) {
-	if announced := m.announcements[client]; announced != nil {
+	if announced := m.announcements.Get(client); announced != nil {
 		announced.lease.Stop()
-		delete(m.announcements, client)
+		m.announcements.Delete(client)
 	}
 }
 
 func (m *member) encodePresence() []byte {
-	if len(m.announcements) == 0 {
+	if m.announcements.Len() == 0 {
 		return nil
 	}
-	entries := make([]yjs.AwarenessEntry, 0, len(m.announcements))
-	for _, announced := range m.announcements {
+	entries := make([]yjs.AwarenessEntry, 0, m.announcements.Len())
+	for _, announced := range m.announcements.All() {
 		entries = append(entries, announced.AwarenessEntry)
 	}
 	return yjs.EncodeAwareness(entries)
@@ -153,10 +153,10 @@ func (m *member) encodePresence() []byte {
 
 // requestRenewal requires room.mutex.
 func (c *connection) requestRenewal() {
-	if len(c.member.announcements) == 0 {
+	if c.member.announcements.Len() == 0 {
 		return
 	}
-	if own := c.member.announcements[c.identity.GetYjsClient()]; own != nil {
+	if own := c.member.announcements.Get(c.identity.GetYjsClient()); own != nil {
 		c.sendOwnRemoval(own.Client, own.Clock)
 	}
 }

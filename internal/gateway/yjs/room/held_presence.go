@@ -32,12 +32,12 @@ func (r *room) alignPresence(batch *events) (due map[string]*wire.Presence) {
 	case len(batch.pages) > 0 || batch.isHoldOver || !wasHolding && r.appendingCount.Load() == 0:
 		if wasHolding {
 			held.timer.Stop()
+			held.timer = nil
 		}
 		return due
 	case wasHolding:
-	case held.timer != nil:
-		held.timer.Reset(maxPresenceHold)
 	default:
+		// Resetting a timer that has just been stopped makes the runtime scan the timers of all connections.
 		held.timer = time.AfterFunc(maxPresenceHold, func() {
 			r.inbox.updateEvents(func(pending *events) { pending.isHoldOver = true })
 		})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/smallmap"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/serving/broadcast"
@@ -37,7 +38,7 @@ type member struct {
 	missed      [][]byte
 	missedBytes int
 	// announcements is indexed by Yjs client.
-	announcements map[uint64]*announcement
+	announcements smallmap.Map[uint64, *announcement]
 	// awareness is nil until isCurrent is set.
 	awareness *broadcast.Reader[encodedAwareness]
 }
@@ -56,7 +57,7 @@ func (m *member) recordMissed(update []byte) {
 func (r *room) addMember(c *connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	c.member = member{becameCurrent: make(chan struct{}), announcements: map[uint64]*announcement{}}
+	c.member = member{becameCurrent: make(chan struct{})}
 	if failure := r.failure.Load(); failure != nil {
 		r.closeMember(c, failure)
 		return
@@ -74,7 +75,7 @@ func (r *room) removeMember(c *connection) {
 	delete(r.members, c)
 	delete(r.joining, c)
 	r.delivery.log.RemoveReader(c.member.awareness)
-	for client := range c.member.announcements {
+	for client := range c.member.announcements.All() {
 		c.member.withdrawAnnouncement(client)
 	}
 }
