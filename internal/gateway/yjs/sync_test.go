@@ -25,6 +25,7 @@ func TestUpdateReachesOtherClientsAndIsOneEdit(t *testing.T) {
 	author.sendMessage(yjs.MessageUpdate, update)
 	neighbour.expectMessage(yjs.MessageUpdate, update)
 	remote.expectMessage(yjs.MessageUpdate, update)
+	author.expectMessage(yjs.MessageUpdate, update) // @y/websocket 4 takes this for its ack.
 	require.Equal(t, update, f.service.ReadAll(documentID).Edits[0].Data)
 
 	f.postEdits(reply)

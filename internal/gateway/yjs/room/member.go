@@ -13,6 +13,10 @@ import (
 // maxDifferenceBytes bounds an update that is encoded for a single client.
 const maxDifferenceBytes = 4 << 20
 
+// maxEchoBytes bounds the edits that return to their y-websocket author. From version 4 on, the client takes that for
+// its ack. A larger echo could exceed the client's timeout on a slow link.
+const maxEchoBytes = 1 << 20
+
 var emptyUpdate = new(yjs.Update).Encode()
 
 // member is what a room knows about one connection's copy of the document.
@@ -177,11 +181,12 @@ func (r *room) sendMissed(c *connection, messageType yjs.MessageType) {
 	}
 }
 
-func (r *room) broadcastUpdate(authorID string, update *yjs.Update) {
+// broadcastUpdate takes the new part of an edit of sizeBytes.
+func (r *room) broadcastUpdate(authorID string, sizeBytes int, update *yjs.Update) {
 	var header, encoded []byte
 	for c := range r.members {
 		isAuthor := c.appender != nil && (authorID == *c.appender.clientID.Load() || authorID == c.appender.firstClientID)
-		if isAuthor || !c.member.isSynchronized {
+		if isAuthor && (c.dialect != dialectWebsocket || sizeBytes > maxEchoBytes) || !c.member.isSynchronized {
 			continue
 		}
 		if encoded == nil {

@@ -219,7 +219,7 @@ func (r *room) applyPage(page *wire.Page, worker *capacity.Worker) {
 		if added == nil || added.IsEmpty() {
 			return
 		}
-		r.broadcastUpdate(entry.ClientId, added)
+		r.broadcastUpdate(entry.ClientId, len(entry.Data), added)
 		// Each deleted element is at least one byte that a compaction saves.
 		r.bytesUntilCheck -= added.CountDeletions(r.bytesUntilCheck)
 	})

@@ -56,7 +56,7 @@ func (c *yjsClient) countEditsUpTo(clock uint64) int {
 func (c *yjsClient) handleText(client, start, end uint64, now time.Duration) {
 	d := c.member.document
 	author := d.yjsClients[client]
-	if author == nil {
+	if author == nil || author == c { // An echo is no delivery.
 		return
 	}
 	for _, edit := range author.edits[author.countEditsUpTo(start):author.countEditsUpTo(end)] {
