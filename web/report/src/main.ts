@@ -1,4 +1,4 @@
-/** Draws the map of report.html. The rest of the page is static. */
+/** Draws the map of report.html, and hides the labels that overlap. The rest of the page is static. */
 import { type Position, WorldMap } from "../../shared/world-map.ts";
 
 interface MapSite extends Position {
@@ -29,10 +29,15 @@ map.setLinks(
     className: count * 2 > maxCount ? "frequent" : "",
   })),
 );
+// Earlier sites keep their labels.
+const rankedSites = sites.toSorted(
+  (a, b) => Number(!!b.faults) - Number(!!a.faults) || b.arrivals - a.arrivals,
+);
 map.setMarkers(
-  sites.map((site) => ({
+  rankedSites.map((site) => ({
     ...site,
     id: site.name,
+    label: site.name,
     className: site.faults ? "faulted" : "",
     radius: MIN_RADIUS + MAX_EXTRA_RADIUS * Math.sqrt(site.arrivals / maxArrivals),
     tooltip: [
@@ -41,3 +46,41 @@ map.setMarkers(
     ].join("\n"),
   })),
 );
+
+const table = document.querySelector<HTMLTableElement>("#sites")!;
+for (const { name, arrivals, departures, faults } of rankedSites) {
+  const row = table.insertRow();
+  for (const value of [name, arrivals, departures, faults?.join(", ") ?? ""]) {
+    row.insertCell().textContent = String(value);
+  }
+}
+
+/** Hides each label under `root` that would overlap an earlier one, or end beyond `maxRight`. */
+function hideOverlappingLabels(root: Element, selector: string, maxRight: number): void {
+  const labels = Array.from(root.querySelectorAll<SVGElement>(selector));
+  const shown: DOMRect[] = [];
+  labels
+    .map((label) => label.getBoundingClientRect())
+    .forEach((box, index) => {
+      const isHidden =
+        box.right > maxRight ||
+        shown.some(
+          (other) =>
+            box.left < other.right + 3 &&
+            other.left < box.right + 3 &&
+            box.top < other.bottom &&
+            other.top < box.bottom,
+        );
+      if (!isHidden) shown.push(box);
+      labels[index]!.style.visibility = isHidden ? "hidden" : "";
+    });
+}
+
+// This runs after the map's own observer, which was created first.
+new ResizeObserver(() => {
+  const mapElement = document.getElementById("map")!;
+  hideOverlappingLabels(mapElement, "text", mapElement.getBoundingClientRect().right);
+  for (const chart of document.querySelectorAll(".chart")) {
+    hideOverlappingLabels(chart, ".band text, .tick", document.documentElement.clientWidth);
+  }
+}).observe(document.body);

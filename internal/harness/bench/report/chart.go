@@ -6,11 +6,10 @@ import (
 	"strings"
 )
 
-// Chart sizes, in SVG units.
+// A chart's vertical unit is a pixel and its horizontal one a percent of its width, so its labels keep their size in any window.
 const (
-	halfChartWidth, fullChartWidth  = 540, 1100
+	chartWidth                      = 100
 	tallChartHeight, lowChartHeight = 280, 150
-	marginLeft, marginRight         = 56, 24
 	marginTop, marginBottom         = 20, 24
 )
 
@@ -82,12 +81,12 @@ type series struct {
 
 // chart is the geometry that the template draws.
 type chart struct {
-	Title                                       string
-	Width, Height, Left, Right, Top, PlotHeight float64
-	XTicks, YTicks                              []tick
-	Lines                                       []line
-	Bands                                       []band
-	xAxis, yAxis                                axis
+	Title                   string
+	Height, Top, PlotHeight float64
+	XTicks, YTicks          []tick
+	Lines                   []line
+	Bands                   []band
+	xAxis, yAxis            axis
 }
 
 type line struct{ Name, Class, Path string }
@@ -97,10 +96,9 @@ type band struct {
 	Label, Tooltip string
 }
 
-func newChart(title string, width, height float64, xAxis, yAxis axis) *chart {
+func newChart(title string, height float64, xAxis, yAxis axis) *chart {
 	c := &chart{
-		Title: title, Width: width, Height: height, Left: marginLeft, Right: width - marginRight,
-		Top: marginTop, PlotHeight: height - marginTop - marginBottom, xAxis: xAxis, yAxis: yAxis,
+		Title: title, Height: height, Top: marginTop, PlotHeight: height - marginTop - marginBottom, xAxis: xAxis, yAxis: yAxis,
 	}
 	for _, t := range xAxis.ticks {
 		c.XTicks = append(c.XTicks, tick{c.getX(t.Position), t.Label})
@@ -111,14 +109,14 @@ func newChart(title string, width, height float64, xAxis, yAxis axis) *chart {
 	return c
 }
 
-func roundToTenth(value float64) float64 { return math.Round(value*10) / 10 }
+func roundCoordinate(value float64) float64 { return math.Round(value*100) / 100 }
 
 func (c *chart) getX(value float64) float64 {
-	return roundToTenth(c.Left + (c.Right-c.Left)*c.xAxis.getFraction(value))
+	return roundCoordinate(chartWidth * c.xAxis.getFraction(value))
 }
 
 func (c *chart) getY(value float64) float64 {
-	return roundToTenth(c.Top + c.PlotHeight*(1-c.yAxis.getFraction(value)))
+	return roundCoordinate(c.Top + c.PlotHeight*(1-c.yAxis.getFraction(value)))
 }
 
 func (c *chart) addLines(lines ...series) *chart {
@@ -146,6 +144,6 @@ func (c *chart) addBars(s series) *chart {
 }
 
 func (c *chart) addBand(start, end float64, label, tooltip string) {
-	const minimumWidth = 2
-	c.Bands = append(c.Bands, band{c.getX(start), max(minimumWidth, roundToTenth(c.getX(end)-c.getX(start))), label, tooltip})
+	const minimumWidth = 0.4
+	c.Bands = append(c.Bands, band{c.getX(start), max(minimumWidth, roundCoordinate(c.getX(end)-c.getX(start))), label, tooltip})
 }

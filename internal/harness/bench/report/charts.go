@@ -30,7 +30,7 @@ func newPercentileSeries(name string, distribution Distribution) series {
 }
 
 func newPercentileChart(title string, lines []series) *chart {
-	return newChart(title, halfChartWidth, tallChartHeight, percentileAxis, newLogarithmicAxis(lines, lowestPlottedMs)).addLines(lines...)
+	return newChart(title, tallChartHeight, percentileAxis, newLogarithmicAxis(lines, lowestPlottedMs)).addLines(lines...)
 }
 
 func buildLatencyCharts(r *Report, baselines []*Report) []*chart {
@@ -63,7 +63,7 @@ func buildTimelineCharts(r *Report) []*chart {
 	}
 	seconds := newLinearAxis(float64(len(r.Timeline)), 15)
 	charts := []*chart{
-		newChart("Ack latency (ms)", fullChartWidth, tallChartHeight, seconds, newLogarithmicAxis(latencies, lowestPlottedMs)).addLines(latencies...),
+		newChart("Ack latency (ms)", tallChartHeight, seconds, newLogarithmicAxis(latencies, lowestPlottedMs)).addLines(latencies...),
 		newCountChart("Acknowledged edits a second", seconds, edits),
 		newCountChart("Moves a second", seconds, moves),
 	}
@@ -85,7 +85,7 @@ func newCountChart(title string, seconds axis, counts series) *chart {
 	for _, p := range counts.points {
 		maximum = max(maximum, p.y)
 	}
-	return newChart(title, fullChartWidth, lowChartHeight, seconds, newLinearAxis(maximum*headroom, 5)).addLines(counts)
+	return newChart(title, lowChartHeight, seconds, newLinearAxis(maximum*headroom, 5)).addLines(counts)
 }
 
 func buildHopCharts(r *Report) []*chart {
@@ -105,5 +105,5 @@ func newHopChart(title string, hops Distribution, limit int) *chart {
 		}
 	}
 	countAxis := newLogarithmicAxis([]series{counts, {points: []point{{y: 1}}}}, 1)
-	return newChart(title, halfChartWidth, lowChartHeight+marginBottom, hopAxis, countAxis).addBars(counts)
+	return newChart(title, lowChartHeight+marginBottom, hopAxis, countAxis).addBars(counts)
 }
