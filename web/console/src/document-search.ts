@@ -12,7 +12,7 @@ function showResult(container: HTMLElement, pendingText: string, load: Promise<N
   );
 }
 
-async function loadLocation(id: string): Promise<Node[]> {
+async function loadLocation(id: string): Promise<Node> {
   const location = await fetchJson<DocumentLocation>("v1/location", { id });
   const definitions = Object.entries({
     Document: id,
@@ -22,9 +22,11 @@ async function loadLocation(id: string): Promise<Node[]> {
     Reason: location.reason,
     Size: `${formatCount(Number(location.size_bytes))} B`,
   });
-  return [
-    createElement("dl", "", ...definitions.map(([term, value]) => createDefinition(term, value))),
-  ];
+  return createElement(
+    "dl",
+    "",
+    ...definitions.map(([term, value]) => createDefinition(term, value)),
+  );
 }
 
 async function loadMatches(prefix: string): Promise<Node[]> {
@@ -42,15 +44,35 @@ async function loadMatches(prefix: string): Promise<Node[]> {
   return [createElement("ul", "", ...items), createElement("p", "", note)];
 }
 
+/** The document in #location. Each choice is a new object, which makes the answers for an earlier one obsolete. */
+let selection: { id: string; isLoading: boolean } | undefined;
+
 /** Shows the owner and the replicas of the document `id`. */
 export function locateDocument(id: string): void {
-  showResult(getElement("#location"), "Asking the owner…", loadLocation(id));
+  selection = { id, isLoading: false };
+  getElement("#location").replaceChildren(createElement("p", "", "Asking the owner…"));
   getElement("#location").scrollIntoView({ block: "nearest" });
+  void refreshLocation();
+}
+
+/** Replaces the location that is shown, if it has changed. */
+export async function refreshLocation(): Promise<void> {
+  const requested = selection;
+  if (!requested || requested.isLoading) return;
+  requested.isLoading = true;
+  const content = await loadLocation(requested.id).catch((error: Error) =>
+    createElement("p", "critical", `${requested.id}: ${error.message}`),
+  );
+  requested.isLoading = false;
+  const container = getElement("#location");
+  if (requested === selection && !content.isEqualNode(container.firstChild))
+    container.replaceChildren(content);
 }
 
 export function enableDocumentSearch(): void {
   getElement("#documents form").addEventListener("submit", (event) => {
     event.preventDefault();
+    selection = undefined;
     getElement("#location").replaceChildren();
     showResult(
       getElement("#matches"),

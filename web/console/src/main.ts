@@ -1,6 +1,6 @@
 import { getElement } from "../../shared/dom.ts";
 import { AuthorizationError, fetchJson, storeToken, type ClusterStatus } from "./api.ts";
-import { enableDocumentSearch } from "./document-search.ts";
+import { enableDocumentSearch, refreshLocation } from "./document-search.ts";
 import { StatusView } from "./status-view.ts";
 
 // A refresh queries every node, so a larger cluster is refreshed less often.
@@ -26,6 +26,7 @@ function showStatus(status: ClusterStatus): void {
   getElement("main").hidden = false;
   showFailure("");
   view.setStatus(status);
+  void refreshLocation();
   refreshIntervalMs = Math.max(
     MIN_REFRESH_INTERVAL_MS,
     REFRESH_INTERVAL_PER_NODE_MS * status.nodes.length,

@@ -18,21 +18,25 @@ export class StatusView {
     getElement("#sites table"),
     listSiteColumns((name) => this.selectSite(name)),
     "No site matches the filter.",
+    (site) => site.name,
   );
   private readonly nodes = new SortableTable(
     getElement("#nodes table"),
     listNodeColumns(),
     "The site has no nodes.",
+    (node) => node.name,
   );
   private readonly moves = new SortableTable(
     getElement("#moves table"),
     listMoveColumns(locateDocument),
     "No document has moved since the nodes started.",
+    (move) => JSON.stringify([move.document_id, move.from_site, move.to_site]),
   );
   private readonly unavailable = new SortableTable(
     getElement("#unavailable table"),
     listUnavailableColumns(),
     "Every split is available.",
+    (split) => JSON.stringify([split.document_id, split.home_shard]),
   );
   private status?: ClusterStatus;
   private selectedSite = "";

@@ -14,12 +14,15 @@ const collator = new Intl.Collator("en", { numeric: true });
 export class SortableTable<Row> {
   private readonly body: HTMLTableSectionElement;
   private rows: Row[] = [];
+  private elements = new Map<string, HTMLTableRowElement>();
   private order?: { column: Column<Row>; header: HTMLElement; sign: number };
 
   constructor(
     table: HTMLTableElement,
     private readonly columns: Column<Row>[],
     emptyText: string,
+    /** Identifies a row across refreshes. */
+    private readonly getKey: (row: Row) => string,
   ) {
     const headers = table.createTHead().insertRow();
     for (const column of columns) {
@@ -34,9 +37,32 @@ export class SortableTable<Row> {
   setRows(rows: Row[]): void {
     this.rows = rows;
     const sorted = rows.toSorted((a, b) => this.compareRows(a, b));
-    while (this.body.rows.length > rows.length) this.body.deleteRow(-1);
-    const elements = Array.from(this.body.rows);
-    sorted.forEach((row, index) => this.updateRow(elements[index] ?? this.body.insertRow(), row));
+    const previous = this.elements;
+    this.elements = new Map();
+    for (const row of sorted) {
+      let key = this.getKey(row);
+      while (this.elements.has(key)) key += "\0";
+      const element = previous.get(key) ?? document.createElement("tr");
+      this.elements.set(key, element);
+      this.updateRow(element, row);
+    }
+    this.arrangeRows([...this.elements.values()]);
+  }
+
+  /** An element loses the focus when it is moved, so the other rows move around the one that has it. */
+  private arrangeRows(elements: HTMLTableRowElement[]): void {
+    const { body } = this;
+    const kept = new Set(elements);
+    for (const element of Array.from(body.rows)) {
+      if (kept.has(element)) continue;
+      if (element.matches(":focus-within"))
+        body.parentElement!.querySelector("button")!.focus({ preventScroll: true });
+      element.remove();
+    }
+    if (elements.every((element, index) => body.rows[index] === element)) return;
+    const anchorIndex = elements.findIndex((element) => element.matches(":focus-within"));
+    elements[anchorIndex]?.before(...elements.slice(0, anchorIndex));
+    body.append(...elements.slice(anchorIndex + 1));
   }
 
   /** Replaces only the changed cells, so that a refresh keeps the focus and the text selection. */

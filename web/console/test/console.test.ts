@@ -58,6 +58,25 @@ test("finds documents and shows their moves, with IDs as text", async () => {
   await pollFirstText(page, "#matches").toContain("No reachable document");
 });
 
+test("keeps the focus, the spaces of an ID and its location current", async () => {
+  const id = " two  spaces";
+  await runBivane("doc", "append", id, "hello");
+  await runBivane("doc", "move", id, "new-york");
+  const page = await openConsole("london");
+  await page.locator("#moves").getByRole("button", { name: "two spaces" }).press("Enter");
+  await pollFirstText(page, "#location dd").toBe(id);
+  await pollFirstText(page, "#location").toMatch(/Owner\s+new-york/);
+
+  const rowCount = await page.locator("#moves tbody tr").count();
+  await runBivane("doc", "move", "notes-10", "frankfurt");
+  await expect.poll(() => page.locator("#moves tbody tr").count()).toBeGreaterThan(rowCount);
+  expect(await page.evaluate(() => document.activeElement!.textContent)).toBe(id);
+  await runBivane("doc", "move", id, "london");
+  await pollFirstText(page, "#location").toMatch(/Owner\s+london/);
+  await runBivane("doc", "delete", id);
+  await pollFirstText(page, "#location").toContain("deleted");
+});
+
 test("filters and sorts 303 sites of 8 nodes", async () => {
   const page = await openConsole("paris");
   const response = await fetch(`${cluster.getNode("paris").admin_url}/v1/status`);
