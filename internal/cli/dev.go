@@ -14,7 +14,7 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run an emulated multi-site cluster on this machine",
-		Long: `Run one process for each node on loopback, with the delays of real distances and no tokens.
+		Long: `Run one process for each node on loopback, with the delays of real distances.
 
 Ctrl-C stops every node. The same --dir brings the same sites and documents back. When writes work,
 DIR/cluster.json lists each node's URLs, process ID, and the argv that restarts it.`,
@@ -39,5 +39,6 @@ DIR/cluster.json lists each node's URLs, process ID, and the argv that restarts 
 	flags.StringVar(&options.SitesFile, "sites-file", "", "CSV with the columns name,kind,region,failure_domain,latitude,longitude,weight")
 	flags.StringVar(&options.ArchiveURL, "archive-url", "", "s3:// or file:// URL of the archive (default: DIR/archive)")
 	flags.DurationVar(&options.ArchiveInterval, "archive-interval", archive.DefaultInterval, "longest time before an edit is in the archive")
+	flags.BoolVar(&options.RequiresTokens, "tokens", false, "require tokens, signed with DIR/token.key, which is created if needed")
 	return command
 }

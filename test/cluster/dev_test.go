@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -118,4 +119,30 @@ func TestDevRefusesBadInput(t *testing.T) {
 	} {
 		requireRefusal(t, expected, t.TempDir(), slices.Concat([]string{"dev", "--base-port=0"}, arguments)...)
 	}
+}
+
+func TestDevKeepsItsTokenKey(t *testing.T) {
+	directory := t.TempDir()
+	world, nodes := startDev(t, directory, "--sites=3", "--tokens")
+	token := strings.TrimSpace(requireSuccess(t, directory, "token", "--key=world/token.key", "--document=notes", "--permissions=write"))
+	requireRefusal(t, "token_missing", directory, "doc", "append", "notes", "refused", "--url", nodes["paris"].ClientURL)
+	requireSuccess(t, directory, "doc", "append", "notes", "stored", "--url", nodes["paris"].ClientURL, "--token", token)
+	world.stop(os.Interrupt)
+
+	world, nodes = startDev(t, directory, "--tokens")
+	require.Contains(t, requireSuccess(t, directory, "doc", "read", "notes", "--url", nodes["london"].ClientURL, "--token", token), "stored")
+	world.stop(os.Interrupt)
+
+	_, nodes = startDev(t, directory)
+	require.Contains(t, requireSuccess(t, directory, "doc", "read", "notes", "--url", nodes["london"].ClientURL), "stored")
+}
+
+func TestDevDoesNotIgnoreSettingsSilently(t *testing.T) {
+	runDev := func(variable string) string {
+		p := startProcess(t, t.TempDir(), "env", variable, launchertest.GetBinary(t), "dev", "--base-port=0", "--sites=2")
+		<-p.exited
+		return p.readOutput()
+	}
+	require.Contains(t, runDev("BIVANE_TOKEN_KEY_FILES=token.pub"), "pass --tokens")
+	require.Contains(t, runDev("BIVANE_REPLICAS=5"), "Ignoring BIVANE_REPLICAS")
 }

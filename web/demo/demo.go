@@ -5,6 +5,7 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
+	"io"
 	"net/http"
 )
 
@@ -20,12 +21,30 @@ type Site struct {
 	ClientURLs []string `json:"client_urls"`
 }
 
-// NewHandler serves the page at "/" and the result of listSites at "/sites.json".
-func NewHandler(listSites func(context.Context) []Site) http.Handler {
+// Cluster is what the page needs besides the client ports.
+type Cluster interface {
+	ListSites(ctx context.Context) []Site
+	IsNodeUp(ctx context.Context, name string) bool
+	// IssueToken returns "" if the nodes need no token.
+	IssueToken(documentID string) (string, error)
+}
+
+// NewHandler serves the page at "/", and the methods of cluster.
+func NewHandler(cluster Cluster) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /sites.json", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(listSites(r.Context()))
+		_ = json.NewEncoder(w).Encode(cluster.ListSites(r.Context()))
+	})
+	mux.HandleFunc("GET /is-up", func(w http.ResponseWriter, r *http.Request) {
+		_ = json.NewEncoder(w).Encode(cluster.IsNodeUp(r.Context(), r.FormValue("node")))
+	})
+	mux.HandleFunc("GET /token", func(w http.ResponseWriter, r *http.Request) {
+		if token, err := cluster.IssueToken(r.FormValue("document")); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+		} else {
+			_, _ = io.WriteString(w, token)
+		}
 	})
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeFileFS(w, r, assets, "assets/index.html")

@@ -74,6 +74,17 @@ export class DevCluster {
     });
   }
 
+  /** The private key of a cluster that was started with "--tokens". */
+  get tokenKeyPath(): string {
+    return join(this.directory, "cluster", "token.key");
+  }
+
+  /** Runs `bivane token` with `flags` and that key. */
+  async createToken(flags: string[]): Promise<string> {
+    const commandArguments = ["token", "--key", this.tokenKeyPath, ...flags];
+    return (await runCommand(this.binaryPath, commandArguments)).stdout.trim();
+  }
+
   /** Backs up the cluster, and returns the path of the file. `flags` may pass a token. */
   async createBackup(flags: string[] = []): Promise<string> {
     const path = join(this.directory, `${randomUUID()}.backup`);

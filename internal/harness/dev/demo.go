@@ -5,16 +5,28 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"github.com/bivane/fabric/internal/harness/launcher"
+	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/web/demo"
+)
+
+const (
+	// demoDocumentPrefix starts the IDs that the page generates. Anybody can load the page, so it gets no other token.
+	demoDocumentPrefix = "demo-"
+	demoTokenLifetime  = time.Hour
+	probeTimeout       = time.Second
 )
 
 // serveDemo serves the demo page from this process, so that it outlives any node.
 func serveDemo(cluster *launcher.Cluster, layout *layout, port int) (*http.Server, error) {
-	handler := demo.NewHandler(func(ctx context.Context) []demo.Site { return listDemoSites(ctx, cluster, layout) })
+	handler := demo.NewHandler(demoCluster{cluster, layout})
 	server := &http.Server{Addr: "127.0.0.1:" + strconv.Itoa(port), Handler: handler, ReadHeaderTimeout: 10 * time.Second}
 	listener, err := net.Listen("tcp", server.Addr)
 	if err != nil {
@@ -25,12 +37,18 @@ func serveDemo(cluster *launcher.Cluster, layout *layout, port int) (*http.Serve
 	return server, nil
 }
 
-// listDemoSites omits the nodes and sites that were removed from the cluster.
-func listDemoSites(ctx context.Context, cluster *launcher.Cluster, layout *layout) (sites []demo.Site) {
-	cluster.RefreshRemovals(ctx)
-	for index, site := range layout.Sites {
+// demoCluster implements demo.Cluster.
+type demoCluster struct {
+	cluster *launcher.Cluster
+	layout  *layout
+}
+
+// ListSites omits the nodes and sites that were removed from the cluster.
+func (d demoCluster) ListSites(ctx context.Context) (sites []demo.Site) {
+	d.cluster.RefreshRemovals(ctx)
+	for index, site := range d.layout.Sites {
 		listed := demo.Site{Name: site.Name, Region: site.Region, Latitude: site.Latitude, Longitude: site.Longitude}
-		for _, node := range cluster.SiteNodes(index) {
+		for _, node := range d.cluster.SiteNodes(index) {
 			if !node.IsRemoved() {
 				listed.ClientURLs = append(listed.ClientURLs, node.ClientURL)
 			}
@@ -40,4 +58,38 @@ func listDemoSites(ctx context.Context, cluster *launcher.Cluster, layout *layou
 		}
 	}
 	return sites
+}
+
+// IsNodeUp is false for a node that is dead, paused or isolated.
+func (d demoCluster) IsNodeUp(ctx context.Context, name string) bool {
+	nodes := d.cluster.Nodes()
+	index := slices.IndexFunc(nodes, func(node *launcher.Node) bool { return node.Name == name })
+	if index < 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, nodes[index].AdminURL+"/readyz?exclude=recovery&exclude=overload", nil)
+	if err != nil {
+		return false
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+func (d demoCluster) IssueToken(documentID string) (string, error) {
+	key := d.cluster.TokenKey()
+	if key == nil {
+		return "", nil
+	}
+	if !strings.HasPrefix(documentID, demoDocumentPrefix) {
+		return "", fmt.Errorf("with --tokens, the demo opens only documents whose ID starts with %q", demoDocumentPrefix)
+	}
+	claims := &auth.Claims{Document: &documentID, Permissions: []auth.Permission{auth.Write, auth.History}}
+	claims.IssuedAt, claims.ExpiresAt = jwt.NewNumericDate(time.Now()), jwt.NewNumericDate(time.Now().Add(demoTokenLifetime))
+	return auth.SignToken(key, claims)
 }

@@ -29,6 +29,7 @@ type Options struct {
 	// An empty ArchiveURL selects a directory in Directory.
 	ArchiveURL      string
 	ArchiveInterval time.Duration
+	RequiresTokens  bool
 }
 
 // Run runs the cluster until ctx ends.
@@ -42,6 +43,9 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	// `go run` does not pass SIGTERM on, and would leave the cluster running.
 	if strings.Contains(executable, "go-build") {
 		go cancelOnParentExit(ctx, cancel)
+	}
+	if err := checkEnvironment(output); err != nil {
+		return err
 	}
 	layout, err := resolveLayout(options)
 	if err != nil {
@@ -75,8 +79,13 @@ func runCluster(ctx context.Context, executable string, options Options, layout 
 	var isReady atomic.Bool
 	// Nodes run a copy, because `go run` deletes its executable.
 	binary := filepath.Join(options.Directory, "bin", "bivane")
+	tokenKey, err := prepareTokenKey(options)
+	if err != nil {
+		return err
+	}
 	cluster, err := launcher.New(launcher.Config{
-		Binary: binary, Directory: options.Directory, BasePort: options.BasePort,
+		TokenKey: tokenKey,
+		Binary:   binary, Directory: options.Directory, BasePort: options.BasePort,
 		Map: layout.buildMap(), NodeCounts: slices.Repeat([]int{layout.NodesPerSite}, len(layout.Sites)),
 		ArchiveURL: options.ArchiveURL, ArchiveInterval: options.ArchiveInterval, HasRegionLabels: true,
 		OnProgress: func(message string) { fmt.Fprintln(output, message) },

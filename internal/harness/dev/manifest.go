@@ -51,8 +51,14 @@ func publishManifest(cluster *launcher.Cluster, demoURL, directory string, outpu
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\n", node.Name, node.FailureDomain, node.ClientURL, node.AdminURL, node.PID)
 	}
 	fmt.Fprintf(table, "\nThe cluster is ready; %s lists its nodes. Ctrl-C stops it. Try:\n\n", path)
-	fmt.Fprintf(table, "  curl -d hello %s/v1/docs/notes/edits\n", manifest.Nodes[0].ClientURL)
-	fmt.Fprintf(table, "  curl %s/v1/docs/notes\n\n", manifest.Nodes[len(manifest.Nodes)-1].ClientURL)
+	curl := "curl"
+	if cluster.TokenKey() != nil {
+		fmt.Fprintf(table, "  export BIVANE_TOKEN=$(%s token --key %s --all --permissions admin)\n",
+			filepath.Join(directory, "bin", "bivane"), filepath.Join(directory, tokenKeyFileName))
+		curl = "curl --oauth2-bearer $BIVANE_TOKEN"
+	}
+	fmt.Fprintf(table, "  %s -d hello %s/v1/docs/notes/edits\n", curl, manifest.Nodes[0].ClientURL)
+	fmt.Fprintf(table, "  %s %s/v1/docs/notes\n\n", curl, manifest.Nodes[len(manifest.Nodes)-1].ClientURL)
 	return table.Flush()
 }
 

@@ -61,6 +61,8 @@ type Config struct {
 	Secret string
 	// RequiresTokens makes the nodes verify tokens also without a Secret.
 	RequiresTokens bool
+	// TokenKey, unless it is nil, replaces the derived key. The nodes then verify tokens, and accept pages of any origin.
+	TokenKey ed25519.PrivateKey
 	// HasClientTLS makes the nodes serve HTTPS with their certificates.
 	HasClientTLS bool
 

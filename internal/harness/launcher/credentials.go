@@ -34,8 +34,10 @@ func (c *Cluster) writeCredentials() error {
 	if secret == "" {
 		secret = rand.Text()
 	}
-	if c.config.Secret != "" || c.config.RequiresTokens {
+	if c.tokenKey = c.config.TokenKey; c.tokenKey == nil && (c.config.Secret != "" || c.config.RequiresTokens) {
 		c.tokenKey = deriveKey(secret, "token")
+	}
+	if c.tokenKey != nil {
 		if err := c.createToken(c.tokenKey); err != nil {
 			return err
 		}

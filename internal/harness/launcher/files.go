@@ -126,6 +126,9 @@ func (n *Node) writeConfig() error {
 		values["token_key_files"] = []string{c.getCertificatePath(tokenKeyFileName)}
 		values["allow_plain_http"] = true
 	}
+	if c.config.TokenKey != nil {
+		values["allowed_origins"] = []string{"*"}
+	}
 	data, err := toml.Marshal(values)
 	if err != nil {
 		return err

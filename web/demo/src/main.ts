@@ -1,8 +1,9 @@
+import { hasErrorCode } from "@bivane/client";
 import { getElement } from "../../shared/dom.ts";
 import { HistoryPanel } from "./history-panel.ts";
 import { Pane } from "./pane.ts";
 import { PlacementView } from "./placement-view.ts";
-import { fetchSites, type DemoSite } from "./sites.ts";
+import { fetchSites, fetchToken, findDownNodes, type DemoSite } from "./sites.ts";
 import { bindTourButton } from "./tour.ts";
 
 const LOCATE_INTERVAL_MS = 500;
@@ -13,16 +14,17 @@ const INITIAL_TEXT = `Type in either editor: the other one is in another city.
 Move both editors to one region, and the document moves there too.
 `;
 
+const parameters = new URLSearchParams(location.search);
+const documentId = parameters.get("doc") ?? `demo-${crypto.randomUUID()}`;
+
 /** The page. Its URL names the document and the cities, so a reload or a second tab resumes it. */
 class Demo {
-  private readonly parameters = new URLSearchParams(location.search);
-  private readonly documentId = this.parameters.get("doc") ?? `demo-${crypto.randomUUID()}`;
   private readonly placement: PlacementView;
   private readonly panes: Pane[];
   private epoch = 0;
   private isLocating = false;
 
-  constructor(sites: Map<string, DemoSite>) {
+  constructor(sites: Map<string, DemoSite>, hasTokens: boolean) {
     const defaultSites = selectDefaultSites([...sites.values()]);
     const historyPanel = new HistoryPanel();
     this.panes = CITY_PARAMETERS.map(
@@ -31,8 +33,10 @@ class Demo {
           index,
           sites,
           historyPanel,
-          documentId: this.documentId,
-          siteName: (sites.get(this.parameters.get(parameter) ?? "") ?? defaultSites[index]!).name,
+          documentId,
+          isNewDocument: !parameters.has("doc"),
+          getToken: hasTokens ? fetchToken : undefined,
+          siteName: (sites.get(parameters.get(parameter) ?? "") ?? defaultSites[index]!).name,
           handleChange: () => this.handlePaneChange(),
           handleEpoch: (epoch) => {
             if (epoch > this.epoch) void this.locateDocument();
@@ -40,7 +44,7 @@ class Demo {
         }),
     );
     this.placement = new PlacementView(sites);
-    if (!this.parameters.has("doc")) this.panes[0]!.insertInitialText(INITIAL_TEXT);
+    if (!parameters.has("doc")) this.panes[0]!.insertInitialText(INITIAL_TEXT);
     this.handlePaneChange();
     bindTourButton(this.panes, [...sites.values()]);
     setInterval(() => void this.locateDocument(), LOCATE_INTERVAL_MS);
@@ -49,24 +53,33 @@ class Demo {
   private handlePaneChange(): void {
     const editorSites = this.panes.map((pane) => pane.site);
     this.placement.setEditorSites(editorSites);
-    this.parameters.set("doc", this.documentId);
-    editorSites.forEach((site, index) => this.parameters.set(CITY_PARAMETERS[index]!, site.name));
-    history.replaceState(null, "", `?${this.parameters}`);
+    parameters.set("doc", documentId);
+    editorSites.forEach((site, index) => parameters.set(CITY_PARAMETERS[index]!, site.name));
+    history.replaceState(null, "", `?${parameters}`);
   }
 
   private async locateDocument(): Promise<void> {
-    const client = this.panes.find((pane) => pane.client.endpoint)?.client;
-    if (!client) return this.placement.markUnconfirmed();
     if (this.isLocating) return;
     this.isLocating = true;
+    const client = this.panes.find((pane) => pane.client.endpoint)?.client;
     const signal = AbortSignal.timeout(LOCATE_TIMEOUT_MS);
-    const documentLocation = await client
-      .locate(this.documentId, { signal })
-      .catch(() => undefined);
-    this.isLocating = false;
-    if (!documentLocation) return this.placement.markUnconfirmed();
-    this.epoch = documentLocation.epoch;
-    this.placement.setLocation(documentLocation);
+    try {
+      const documentLocation = await client?.locate(documentId, { signal });
+      // The former owner's state tells a failover from a move.
+      const nodes = [
+        ...this.placement.nodes,
+        ...(documentLocation?.replicas ?? []).map(({ node }) => node),
+      ];
+      this.placement.setDownNodes(await findDownNodes([...new Set(nodes)]));
+      if (!documentLocation) return this.placement.markUnconfirmed();
+      this.epoch = documentLocation.epoch;
+      this.placement.setLocation(documentLocation);
+    } catch (error) {
+      if (hasErrorCode(error, "deleted")) this.placement.markDeleted();
+      else this.placement.markUnconfirmed();
+    } finally {
+      this.isLocating = false;
+    }
   }
 }
 
@@ -76,7 +89,7 @@ function selectDefaultSites(sites: DemoSite[]): DemoSite[] {
 }
 
 try {
-  new Demo(await fetchSites());
+  new Demo(await fetchSites(), (await fetchToken(documentId)) !== "");
 } catch (error) {
   const element = getElement("#failure");
   element.textContent = `The demo did not start. ${String(error)}`;

@@ -1,4 +1,4 @@
-import { Client, type SessionState } from "@bivane/client";
+import { Client, type SessionState, type TokenSource } from "@bivane/client";
 import { YjsProvider } from "@bivane/client/yjs";
 import { Awareness } from "y-protocols/awareness";
 import * as Y from "yjs";
@@ -13,6 +13,9 @@ import { formatName, groupByRegion, rankSites, type DemoSite } from "./sites.ts"
 export interface PaneOptions {
   index: number;
   documentId: string;
+  /** The page has generated the ID, so the document has no content of another application. */
+  isNewDocument: boolean;
+  getToken?: TokenSource;
   sites: Map<string, DemoSite>;
   siteName: string;
   historyPanel: HistoryPanel;
@@ -36,9 +39,13 @@ export class Pane {
   private readonly autoTyper: AutoTyper;
   private readonly chart: LatencyChart;
   private provider: YjsProvider;
+  /** Typing needs "yjs", because an update would corrupt the document of another application. */
+  private format: "unknown" | "yjs" | "other";
 
   constructor(private readonly options: PaneOptions) {
-    this.client = new Client({ sites: [], documentId: options.documentId });
+    const { documentId, getToken } = options;
+    this.client = new Client({ sites: [], documentId, getToken, subject: getToken && "" });
+    this.format = options.isNewDocument ? "yjs" : "unknown";
     const name = `Editor ${"AB"[options.index]}`;
     const element = (this.element = appendPaneElement(name, options));
     const color = getComputedStyle(element).getPropertyValue("--accent");
@@ -79,6 +86,7 @@ export class Pane {
     this.client.on("connect", () => this.handleConnectionChange());
     this.client.on("disconnect", () => this.handleConnectionChange());
     this.provider = this.createProvider(false);
+    this.applyEditable();
     this.connectClient();
   }
 
@@ -116,7 +124,11 @@ export class Pane {
       readOnly,
       awareness: this.awareness,
     });
-    provider.on("state", () => {
+    provider.on("warning", ({ code }) => {
+      if (code === "invalid_update" && this.format === "unknown") this.format = "other";
+    });
+    provider.on("state", ({ isSynced }) => {
+      if (isSynced && this.format === "unknown") this.format = "yjs";
       this.renderStatus();
       // CodeMirror allows no update within the one whose change has caused this event.
       queueMicrotask(() => this.applyEditable());
@@ -138,7 +150,8 @@ export class Pane {
   }
 
   private applyEditable(): void {
-    this.editor.setReadOnly(this.viewOnlyButton.isPressed || !this.provider.state.isEditable);
+    const isEditable = this.format === "yjs" && this.provider.state.isEditable;
+    this.editor.setReadOnly(this.viewOnlyButton.isPressed || !isEditable);
   }
 
   private handleConnectionChange(): void {
@@ -149,10 +162,10 @@ export class Pane {
   private renderStatus(): void {
     const { endpoint } = this.client;
     const statusElement = getElement(".status", this.element);
-    [statusElement.dataset.level, statusElement.textContent] = describeState(
-      this.provider.state,
-      !!endpoint,
-    );
+    [statusElement.dataset.level, statusElement.textContent] =
+      this.format === "other"
+        ? ["error", "Read-only: not a Yjs document"]
+        : describeState(this.provider.state, !!endpoint);
     getElement(".connection", this.element).textContent = endpoint
       ? `Connected to ${formatName(endpoint.site)}`
       : "Not connected";

@@ -5,17 +5,31 @@ import { formatName, type DemoSite } from "./sites.ts";
 
 const MAX_PREVIOUS_OWNERS = 2;
 
+/** A replica, or a former owner. */
+interface Holder {
+  site: DemoSite;
+  node: string;
+}
+
 /** Shows the document's owner, its replicas and its editors on the world map and a regional one. */
 export class PlacementView {
   private readonly worldMap = new WorldMap(getElement("#world"));
   private readonly regionMap = new WorldMap(getElement("#region"));
-  private readonly previousOwners: DemoSite[] = [];
+  private readonly previousOwners: { site: DemoSite; cause: "move" | "failover" }[] = [];
   private editorSites: DemoSite[] = [];
-  private owner?: DemoSite;
-  private replicas: DemoSite[] = [];
+  private owner?: Holder;
+  private replicas: Holder[] = [];
+  private downNodes = new Set<string>();
+  /** The holders that are drawn, because drawing them again would restart the animations. */
+  private renderedState = "";
 
   constructor(private readonly sites: Map<string, DemoSite>) {
     this.worldMap.setView(addMargin([...sites.values()], 36, 20), 0);
+  }
+
+  /** The nodes of the last known location. */
+  get nodes(): string[] {
+    return this.owner ? [this.owner, ...this.replicas].map(({ node }) => node) : [];
   }
 
   setEditorSites(editorSites: DemoSite[]): void {
@@ -23,34 +37,83 @@ export class PlacementView {
     this.renderMaps();
   }
 
+  /** Precedes each setLocation and markUnconfirmed. */
+  setDownNodes(downNodes: Set<string>): void {
+    this.downNodes = downNodes;
+  }
+
   setLocation(location: Location): void {
     getElement("#epoch").textContent = `epoch ${location.epoch}`;
-    const owner = this.sites.get(location.owner);
-    const replicas = [...this.sites.values()].filter(
-      (site) => site !== owner && location.replicas.some((replica) => replica.site === site.name),
+    const holders = [...this.sites.values()].flatMap((site) =>
+      location.replicas
+        .filter((replica) => replica.site === site.name)
+        .map(({ node }) => ({ site, node })),
     );
-    const replicaNames = replicas.map((site) => formatName(site.name)).join(", ");
-    if (!owner || (owner === this.owner && replicaNames === getElement("#replicas").textContent))
-      return;
-
-    if (this.owner && owner !== this.owner) this.recordPreviousOwner(this.owner);
+    const owner = holders.find(({ site }) => site.name === location.owner);
+    if (!owner) return;
+    if (this.owner && owner.site !== this.owner.site) this.recordPreviousOwner(this.owner);
     this.owner = owner;
-    this.replicas = replicas;
-    getElement("#owner").textContent = formatName(owner.name);
-    getElement("#replicas").textContent = replicaNames;
-    this.regionMap.setView(addMargin([owner, ...replicas], 5, 1), 24);
-    this.renderMaps();
+    this.replicas = holders.filter((holder) => holder !== owner);
+    this.renderHolders();
   }
 
   /** Keeps the last location on the map, and says that it may be out of date. */
   markUnconfirmed(): void {
-    if (this.owner) getElement("#epoch").textContent = "last known; the cluster does not answer";
+    if (!this.owner) return;
+    getElement("#epoch").textContent = "last known; the cluster does not answer";
+    this.renderHolders();
   }
 
-  private recordPreviousOwner(site: DemoSite): void {
-    if (this.previousOwners.push(site) > MAX_PREVIOUS_OWNERS) this.previousOwners.shift();
-    const names = this.previousOwners.map(({ name }) => formatName(name));
-    getElement("#previous-owners").textContent = names.join(" → ");
+  markDeleted(): void {
+    this.owner = undefined;
+    this.replicas = [];
+    getElement("#owner").textContent = "None";
+    getElement("#epoch").textContent = "the document is deleted";
+    getElement("#replicas").textContent = "None";
+    this.renderMaps();
+  }
+
+  private isDown({ node }: Holder): boolean {
+    return this.downNodes.has(node);
+  }
+
+  private formatHolder(holder: Holder): string {
+    return formatName(holder.site.name) + (this.isDown(holder) ? " (down)" : "");
+  }
+
+  private renderHolders(): void {
+    const { owner, replicas } = this;
+    const state = [owner!, ...replicas].map((holder) => this.formatHolder(holder)).join();
+    if (state === this.renderedState) return;
+    this.renderedState = state;
+    const createName = (holder: Holder) =>
+      Object.assign(document.createElement("span"), {
+        textContent: this.formatHolder(holder),
+        className: this.isDown(holder) ? "down" : "",
+      });
+    getElement("#owner").replaceChildren(createName(owner!));
+    getElement("#replicas").replaceChildren(
+      ...replicas.flatMap((holder) => [", ", createName(holder)]).slice(1),
+    );
+    this.regionMap.setView(
+      addMargin(
+        [owner!, ...replicas].map(({ site }) => site),
+        5,
+        1,
+      ),
+      24,
+    );
+    this.renderMaps();
+  }
+
+  private recordPreviousOwner(holder: Holder): void {
+    const { previousOwners } = this;
+    const cause = this.isDown(holder) ? "failover" : "move";
+    if (previousOwners.push({ site: holder.site, cause }) > MAX_PREVIOUS_OWNERS)
+      previousOwners.shift();
+    getElement("#previous-owners").textContent = previousOwners
+      .map(({ site, cause }) => formatName(site.name) + (cause === "failover" ? " (failed)" : ""))
+      .join(" → ");
   }
 
   private renderMaps(): void {
@@ -72,32 +135,41 @@ export class PlacementView {
       radius: number,
     ): Marker => {
       const tooltip = formatName(site.name);
-      const hasLabel = className === "owner" || className === "replica";
-      return { ...site, id, className, radius, tooltip, label: hasLabel ? tooltip : "" };
+      return { ...site, id, className, radius, tooltip };
     };
+    const createHolderMarker = (holder: Holder, id: string, role: string, radius: number) => ({
+      ...createMarker(holder.site, id, this.isDown(holder) ? "down" : role, radius),
+      label: this.formatHolder(holder),
+    });
     return [
       ...[...this.sites.values()].map((site) =>
         createMarker(site, `site-${site.name}`, "site", 2.5),
       ),
-      ...this.previousOwners.map((site) => createMarker(site, `previous-${site.name}`, "move", 4)),
+      ...this.previousOwners.map(({ site, cause }) =>
+        createMarker(site, `previous-${site.name}`, cause, 4),
+      ),
       ...this.editorSites.map((site, index) =>
         createMarker(site, `editor-${index}`, `editor editor-${index}`, 11 + 4 * index),
       ),
-      ...this.replicas.map((site, index) => createMarker(site, `replica-${index}`, "replica", 4.5)),
-      ...(this.owner ? [createMarker(this.owner, "owner", "owner", 6.5)] : []),
+      ...this.replicas.map((holder, index) =>
+        createHolderMarker(holder, `replica-${index}`, "replica", 4.5),
+      ),
+      ...(this.owner ? [createHolderMarker(this.owner, "owner", "owner", 6.5)] : []),
     ];
   }
 
   private listLinks(): Link[] {
-    const { owner } = this;
+    const owner = this.owner?.site;
     if (!owner) return [];
     return [
-      ...this.previousOwners.map((site, index) => ({
+      ...this.previousOwners.map(({ site, cause }, index) => ({
         from: site,
-        to: this.previousOwners[index + 1] ?? owner,
-        className: "move",
+        to: this.previousOwners[index + 1]?.site ?? owner,
+        className: cause,
       })),
-      ...this.replicas.map((site) => ({ from: owner, to: site, className: "replica" })),
+      ...this.replicas
+        .filter((holder) => !this.isDown(holder))
+        .map(({ site }) => ({ from: owner, to: site, className: "replica" })),
       ...this.editorSites.map((site, index) => ({
         from: site,
         to: owner,

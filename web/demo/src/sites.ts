@@ -16,6 +16,24 @@ export async function fetchSites(): Promise<Map<string, DemoSite>> {
   return new Map(((await response.json()) as DemoSite[]).map((site) => [site.name, site]));
 }
 
+/** Returns the names of the `nodes` that are dead, paused or isolated. */
+export async function findDownNodes(nodes: string[]): Promise<Set<string>> {
+  const isUp = await Promise.all(
+    nodes.map(
+      async (node) =>
+        (await fetch(`is-up?${new URLSearchParams({ node })}`)).json() as Promise<boolean>,
+    ),
+  );
+  return new Set(nodes.filter((_, index) => !isUp[index]));
+}
+
+/** Returns "" if the cluster needs no token. */
+export async function fetchToken(documentId: string): Promise<string> {
+  const response = await fetch(`token?${new URLSearchParams({ document: documentId })}`);
+  if (!response.ok) throw new Error(await response.text());
+  return response.text();
+}
+
 /** Returns `sites` as a client at `origin` ranks them, nearest first. */
 export function rankSites(sites: Iterable<DemoSite>, origin: Position): Site[] {
   const getDistance = ({ longitude, latitude }: Position) =>

@@ -1,6 +1,6 @@
 import { join } from "node:path";
 import type { Browser, Locator, Page } from "playwright-core";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { createBrowserContext, launchBrowser } from "../../testing/browser.ts";
 import { DevCluster, repositoryDirectory } from "../../testing/cluster.ts";
 
@@ -16,9 +16,9 @@ beforeAll(async () => {
 });
 afterAll(() => Promise.all([browser?.close(), cluster?.stop()]));
 
-async function openDemo(query = "") {
+async function openDemo(query = "", demoUrl = cluster.demoUrl) {
   const page = await (await createBrowserContext(browser)).newPage();
-  await page.goto(cluster.demoUrl + query);
+  await page.goto(demoUrl + query);
   const [left, right] = [page.locator(".pane.editor-0"), page.locator(".pane.editor-1")];
   await pollText(left, ".status").toBe("Saved");
   await expect.poll(() => readDocument(right)).toContain("Type in either editor");
@@ -150,6 +150,27 @@ test("a view-only pane does not undo", async () => {
   expect(await readDocument(left)).toContain("typed");
 });
 
+test("says that a document is deleted", async () => {
+  const { page } = await openDemo();
+  const documentId = new URL(page.url()).searchParams.get("doc")!;
+  await fetch(`${cluster.getNode("paris").client_url}/v1/docs/${documentId}`, { method: "DELETE" });
+  await pollText(page, "#epoch").toBe("the document is deleted");
+  expect(await page.locator(".map-marker.owner, .map-marker.replica").count()).toBe(0);
+});
+
+test("does not write to a document of another format", async () => {
+  const url = `${cluster.getNode("paris").client_url}/v1/docs/plain`;
+  await fetch(`${url}/edits`, { method: "POST", body: "hello" });
+  const page = await (await createBrowserContext(browser)).newPage();
+  await page.goto(`${cluster.demoUrl}?doc=plain`);
+  const pane = page.locator(".pane.editor-0");
+  await typeText(pane, "before the sync");
+  await pollText(pane, ".status").toBe("Read-only: not a Yjs document");
+  await typeText(pane, "after it");
+  expect(await readDocument(pane)).toBe("");
+  expect(await (await fetch(url)).json()).toMatchObject({ seq: 1 });
+});
+
 test("fits a phone's width", async () => {
   const { page, left } = await openDemo("?a=unknown");
   await page.setViewportSize({ width: 390, height: 800 });
@@ -167,6 +188,11 @@ test("editing continues when the owner's site is killed", async () => {
   await expect.poll(() => readDocument(right)).toContain("after the crash");
   await pollText(page, "#owner").toMatch(/New York|Washington|Toronto/);
   await pollText(left, ".connection").toMatch(/New York|Washington|Toronto/);
+  await pollText(page, "#previous-owners").toBe("Boston (failed)");
+  expect(await page.locator("#world .map-link.failover").count()).toBe(1);
+  // A repair replaces the replica after 5 s.
+  expect(await page.locator("#replicas").textContent()).not.toMatch(/Boston(?! \(down\))/);
+  await page.screenshot({ path: join(repositoryDirectory, "out/demo-failover.png") });
 });
 
 test("does not show a stopped cluster as live", async () => {
@@ -176,4 +202,14 @@ test("does not show a stopped cluster as live", async () => {
   await Promise.all(running.map((node) => cluster.killNode(node)));
   await pollText(left, ".status").toBe("Offline");
   await pollText(page, "#epoch").toContain("does not answer");
+});
+
+test("works with --tokens, for its own documents only", async () => {
+  const secured = await DevCluster.start(["--sites", "3", "--tokens"]);
+  onTestFinished(() => secured.stop());
+  expect((await fetch(`${secured.nodes[0]!.client_url}/v1/docs/notes`)).status).toBe(401);
+  const { page } = await openDemo("", secured.demoUrl);
+  await pollText(page, "#epoch").toContain("epoch");
+  await page.goto(`${secured.demoUrl}?doc=notes`);
+  await pollText(page, "#failure").toContain("opens only documents");
 });
