@@ -14,6 +14,13 @@ export default defineConfig(
     files: ["sdk/typescript/src/**/*.ts"],
     ignores: ["sdk/typescript/src/yjs/internals.ts"],
     rules: {
+      // These are newer than the oldest browsers in docs/reference/typescript.md. The "lib" of tsconfig.json covers the language.
+      "no-restricted-properties": [
+        "error",
+        { object: "AbortSignal", property: "any" },
+        { object: "URL", property: "canParse" },
+        { object: "URL", property: "parse" },
+      ],
       "no-restricted-syntax": [
         "error",
         {

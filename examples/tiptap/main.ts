@@ -18,13 +18,14 @@ const parameters = new URLSearchParams(location.search);
 const urls = parameters.has("url") ? parameters.getAll("url") : ["http://127.0.0.1:7400"];
 const documentId = parameters.get("doc") ?? "tiptap-example";
 const user = parameters.get("user") ?? "Guest";
+const readOnly = parameters.has("readOnly");
 const tokenUrl = parameters.get("tokenUrl");
 
 const doc = new Y.Doc();
 // The provider sends whatever the cache holds, so users who share a browser need their own caches.
 const cache = new IndexeddbPersistence(JSON.stringify([user, documentId]), doc);
 const client = new Client({ urls, subject: user, getToken: tokenUrl ? fetchToken : undefined });
-const provider = new YjsProvider(client, documentId, doc);
+const provider = new YjsProvider(client, documentId, doc, { readOnly });
 
 provider.on("state", (state) => {
   document.querySelector("output")!.textContent = describeState(state);
@@ -34,7 +35,7 @@ provider.on("error", ({ code }) => {
   if (code === "deleted") void cache.clearData();
 });
 addEventListener("beforeunload", (event) => {
-  if (!provider.state.isSaved) event.preventDefault();
+  if (!readOnly && !provider.state.isSaved) event.preventDefault();
 });
 
 await cache.whenSynced;
@@ -68,6 +69,8 @@ function describeState({
   refusal,
   error,
 }: YjsProviderState): string {
+  // Tiptap changes a viewer's Y.Doc by itself, which is no reason to alarm the user.
+  if (readOnly) return error?.message ?? (isSynced ? "Read-only" : "Connecting…");
   const failure = error ?? refusal;
   if (failure) return `Not saved: ${failure.message}`;
   if (!isEditable) return "Connecting, and read-only until then…";

@@ -82,3 +82,18 @@ test("an offline page whose cache shows a block that it has replaced is read-onl
   await pollStatus(page).toBe("Saved");
   expect(await readStoredXml("outdated")).toBe('<heading level="1">draft saved typed</heading>');
 });
+
+test("a viewer of an empty document does not wait for a save", async () => {
+  const url = cluster.nodes[0]!.client_url;
+  await fetch(`${url}/v1/docs/viewed`, { method: "PUT" });
+  const page = await (await createBrowserContext(browser)).newPage();
+  const pageUrl = await serveBundle(join(import.meta.dirname, ".."), "main.ts");
+  await page.goto(`${pageUrl}?${new URLSearchParams({ url, doc: "viewed", readOnly: "" })}`);
+  await page.getByRole("textbox").click();
+  await pollStatus(page).toBe("Read-only");
+  const isSaving = () => {
+    const { isSaved, refusal } = window.example.provider.state;
+    return !isSaved && !refusal;
+  };
+  expect(await page.evaluate(isSaving)).toBe(false);
+});

@@ -25,6 +25,24 @@ export async function raceAbort<T>(promise: Promise<T>, signal: AbortSignal): Pr
   }
 }
 
+/** Runs `task` with a signal that aborts with any of `signals`, or after the task. AbortSignal.any needs Safari 17.4. */
+export async function runWithSignals<T>(
+  signals: AbortSignal[],
+  task: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  const controller = new AbortController();
+  for (const signal of signals) {
+    const handleAbort = () => controller.abort(signal.reason);
+    if (signal.aborted) handleAbort();
+    signal.addEventListener("abort", handleAbort, { signal: controller.signal });
+  }
+  try {
+    return await task(controller.signal);
+  } finally {
+    controller.abort();
+  }
+}
+
 /** Resolves after `durationMs`, or rejects when one of `signals` aborts. */
 export async function sleep(durationMs: number, ...signals: AbortSignal[]): Promise<void> {
   const elapsed = new Deferred();

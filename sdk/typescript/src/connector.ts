@@ -1,5 +1,5 @@
 import { createSharedAbortController } from "#platform";
-import { Deferred, raceAbort, sleep } from "./async.ts";
+import { Deferred, raceAbort, runWithSignals, sleep } from "./async.ts";
 import { Backoff } from "./backoff.ts";
 import type { Connection } from "./connection.ts";
 import { DialRace } from "./dial-race.ts";
@@ -297,7 +297,7 @@ async function raceTakeover(
   dial: (signal: AbortSignal) => Promise<Connection>,
 ): Promise<Connection> {
   const controller = new AbortController();
-  const dialled = dial(AbortSignal.any([signal, controller.signal]));
+  const dialled = runWithSignals([signal, controller.signal], dial);
   const winner = await Promise.race([standby.takeover.promise, dialled]);
   controller.abort();
   dialled.then(

@@ -112,9 +112,18 @@ export function validateBytes(data: Uint8Array, maxBytes: number, code: string):
   }
 }
 
+/** URL.canParse needs Chrome 120. */
+function isUrl(url: string): boolean {
+  try {
+    return !!new URL(url);
+  } catch {
+    return false;
+  }
+}
+
 /** Returns the http or https base `url` without a trailing slash. */
 export function normalizeUrl(url: string): string {
-  if (!URL.canParse(url) || !/^https?:\/\/[^?#]+$/.test(url)) {
+  if (!isUrl(url) || !/^https?:\/\/[^?#]+$/.test(url)) {
     throw new BivaneError("invalid_request", `url is "${url}", expected an http or https base URL`);
   }
   return url.replace(/\/$/, "");

@@ -128,8 +128,10 @@ export class FollowingWebSocket {
       this.onopen?.(event);
     };
     const closed = new Promise<CloseStatus>((resolve) => (socket.onclose = resolve));
-    const signal = AbortSignal.any([connection.signal, this.controller.signal]);
-    return raceAbort(closed, signal).catch(() => void this.controller.signal.throwIfAborted());
+    const { signal } = this.controller;
+    return raceAbort(raceAbort(closed, connection.signal), signal).catch(
+      () => void signal.throwIfAborted(),
+    );
   }
 
   private detachSocket(): void {

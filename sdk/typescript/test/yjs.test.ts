@@ -114,6 +114,7 @@ test("a read-only provider sends nothing and reports local changes as unsaved", 
     isSynced: true,
     isSaved: false,
     pendingCount: 0,
+    refusal: expect.objectContaining({ code: "read_only" }) as Error,
   });
   expect(await readStoredText()).toBe("");
 });

@@ -1,3 +1,4 @@
+import { runWithSignals } from "../async.ts";
 import type { ReachabilityCheck } from "../dialer.ts";
 import type { EditStore } from "../edit-store.ts";
 import { createRetryableError } from "../errors.ts";
@@ -18,8 +19,9 @@ export function createDefaultStore(): EditStore | null {
  * each new one by up to 5 s, so the attempts during an outage must not be WebSockets.
  */
 export const checkReachability: ReachabilityCheck = async (url, timeoutMs, signal) => {
-  signal = AbortSignal.any([signal, AbortSignal.timeout(Math.ceil(timeoutMs))]);
-  await fetch(`${url}/v1/sites`, { method: "HEAD", cache: "no-store", signal }).catch(
+  const sendRequest = (signal: AbortSignal) =>
+    fetch(`${url}/v1/sites`, { method: "HEAD", cache: "no-store", signal });
+  await runWithSignals([signal, AbortSignal.timeout(Math.ceil(timeoutMs))], sendRequest).catch(
     (cause: unknown) => {
       throw createRetryableError(
         "connection_lost",

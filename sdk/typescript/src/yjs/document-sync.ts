@@ -31,6 +31,11 @@ import {
 /** Unwritten edits are merged only below this share of their size. Separate ones may fit the store in part. */
 const MAX_MERGED_SHARE = 0.75;
 
+const READ_ONLY_REFUSAL = new BivaneError(
+  "read_only",
+  "the provider is read-only, so the changes of this Y.Doc are not saved",
+);
+
 /** What the DocumentSyncs of one provider share. */
 export interface SyncContext {
   client: Client;
@@ -132,11 +137,16 @@ export class DocumentSync {
     const { tracker, session, restored } = this;
     const { conflict } = this.detector;
     const { refusal, error } = session.state;
+    const { hasUnsavedChanges } = this;
+    const isSynced = this.hasAllUpdates && this.receivedUpdates.length === 0;
+    // Before the first sync, the document may turn out to have what a cache has loaded.
+    const readOnlyRefusal =
+      session.readOnly && this.hasSynced && hasUnsavedChanges ? READ_ONLY_REFUSAL : undefined;
     return {
-      isSynced: this.hasAllUpdates && this.receivedUpdates.length === 0,
-      isSaved: !this.hasUnsavedChanges && !session.persistence?.isRestoring,
+      isSynced,
+      isSaved: !hasUnsavedChanges && !session.persistence?.isRestoring,
       pendingCount: tracker.queuedCount - tracker.savedCount + restored.pendingCount,
-      refusal: conflict ?? this.sender.refusal ?? restored.refusal ?? refusal,
+      refusal: conflict ?? this.sender.refusal ?? restored.refusal ?? refusal ?? readOnlyRefusal,
       error,
     };
   }
