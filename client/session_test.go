@@ -13,6 +13,7 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/gatewaytest"
@@ -217,6 +218,27 @@ func TestPresenceIsRestoredAfterReconnect(t *testing.T) {
 	c.SetSites(cluster.sites)
 	require.Equal(t, "cursor", string(receiveValue(t, changes)[0].Data))
 	require.True(t, receiveValue(t, ownChanges)[0].Removed, "a state that was removed while the client was offline")
+}
+
+func TestBroadcastReachesTheOtherSessions(t *testing.T) {
+	t.Parallel()
+	gate := &version.Gate{}
+	gate.Finalize()
+	cluster := startCluster(t, gateway.Config{ClusterVersion: gate}, "paris")
+	c, _ := cluster.newClient(client.Config{})
+	onOpen, opens := sendTo[client.Opened](10)
+	onBroadcast, messages := sendTo[*client.Broadcast](10)
+	sender := openSession(t, c, "notes", client.SessionOptions{ClientID: "sender", OnOpen: onOpen, OnBroadcast: onBroadcast})
+	openSession(t, c, "notes", client.SessionOptions{OnOpen: onOpen, OnBroadcast: onBroadcast})
+	receiveValue(t, opens)
+	receiveValue(t, opens)
+	require.NoError(t, errors.Join(sender.Broadcast([]byte{0xff}), sender.BroadcastText("é")))
+	first, second := receiveValue(t, messages), receiveValue(t, messages)
+	require.Equal(t, []any{"sender", "\xff", false, "é", true}, []any{first.ClientId, string(first.Data), first.IsText, string(second.Data), second.IsText})
+
+	require.Equal(t, protocol.CodeMessageTooLarge, client.GetErrorCode(sender.Broadcast(make([]byte, protocol.MaxBroadcastBytes+1))))
+	c.SetSites(nil)
+	require.ErrorIs(t, sender.Broadcast(nil), client.ErrNotConnected)
 }
 
 func TestTokenIsRefreshedBeforeItExpires(t *testing.T) {

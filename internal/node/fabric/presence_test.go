@@ -20,6 +20,11 @@ import (
 type presenceRecorder struct {
 	states                                  map[string]string
 	changeCount, removalCount, refusalCount int
+	broadcasts                              []string
+}
+
+func (r *presenceRecorder) HandleBroadcast(message *wire.Broadcast) {
+	r.broadcasts = append(r.broadcasts, message.ClientId+": "+string(message.Data))
 }
 
 func (r *presenceRecorder) HandlePresenceRefusal(*protocol.Error) { r.refusalCount++ }

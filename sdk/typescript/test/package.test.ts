@@ -38,7 +38,11 @@ beforeAll(async () => {
     // The first block packs the library and starts the cluster.
     ...(await readBlocks("getting-started")).slice(1),
     ...(await readBlocks("authentication")).filter(([, language]) => language !== "js"),
-    ...(await Promise.all(["yjs", "typescript", "backends", "history", "migration"].map(readBlocks)))
+    ...(
+      await Promise.all(
+        ["yjs", "typescript", "backends", "history", "migration", "hocuspocus"].map(readBlocks),
+      )
+    )
       .flat()
       // A complete example starts with its file name.
       .filter(([, , code]) => code.startsWith("// ")),
@@ -102,7 +106,34 @@ test("the browser examples share a document", async () => {
   await expect.poll(() => page.title()).toBe("Saved");
   await openExample("y-websocket");
   await expect.poll(() => page.locator("body").innerText()).toBe("shared text");
+  await openExample("hocuspocus");
+  await expect.poll(() => page.locator("body").innerText()).toBe("shared text");
+  await expect.poll(() => page.title()).toBe("Saved");
 });
+
+test("the package installs from a git URL, with the manifest of its tarball", async () => {
+  const readManifest = async (path: string) => {
+    const text = await readFile(join(repositoryDirectory, path), "utf8");
+    const manifest = JSON.parse(text.replaceAll("./sdk/typescript/", "./")) as Record<
+      string,
+      unknown
+    >;
+    return ["name", "version", "exports", "dependencies", "peerDependencies"].map(
+      (key) => manifest[key],
+    );
+  };
+  expect(await readManifest("package.json")).toEqual(
+    await readManifest("sdk/typescript/package.json"),
+  );
+  // A checkout may have no history, so its files become a new repository.
+  const files = "package.json package-lock.json tsconfig.json LICENSE sdk/typescript";
+  const output = await runShell(`
+    mkdir ../repository ../from-git && tar -C "${repositoryDirectory}" --exclude dist -c ${files} | tar -C ../repository -x
+    cd ../repository && git init --quiet && git add . && git -c user.name=test -c user.email=test@example.net commit --quiet -m test
+    cd ../from-git && echo {} > package.json && npm install --silent "git+file://$PWD/../repository" yjs y-protocols
+    node --input-type=module -e 'console.log((await import("@bivane/client/yjs")).YjsProvider.name, (await import("@bivane/client")).Client.name)'`);
+  expect(output).toBe("YjsProvider Client\n");
+}, 600_000);
 
 test("a node accepts the tokens of the example backend", async () => {
   await requireTokens(
