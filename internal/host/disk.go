@@ -18,7 +18,7 @@ type Reader interface {
 
 // Store is a node's ordered key-value store. A write is visible to reads at once and durable after
 // a later sync. A crash keeps a prefix of the writes that ends at a Commit. Methods copy their
-// arguments, and none waits for a sync.
+// arguments, and none waits for a sync. No key starts with the byte 0 or 0xff.
 type Store interface {
 	Reader
 	Quarantine

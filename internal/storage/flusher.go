@@ -6,10 +6,29 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/bivane/fabric/internal/format/disk"
 )
 
-// newTableName is the file of a table until Pebble has ingested it.
-const newTableName = "new.sst"
+// minDividedBytes is the size from which a memtable becomes one table for each of flushParts.
+const minDividedBytes = 8 << 20
+
+// flushPart is a key range, and the file of its table until Pebble has ingested that.
+type flushPart struct {
+	name string
+	disk.KeyRange
+}
+
+var (
+	wholeFlush = flushPart{"new.sst", disk.KeyRange{Start: []byte{}, End: []byte{0xff}}}
+	// Every flush writes all over the catalog and the home shards. New documents are adjacent, so a table with only
+	// documents often overlaps few others. Reads then skip it, and compactions move it without a copy.
+	flushParts = []flushPart{
+		{wholeFlush.name, disk.KeyRange{Start: wholeFlush.Start, End: disk.DocumentData.Start}},
+		{"new-documents.sst", disk.DocumentData},
+		{"new-queues.sst", disk.KeyRange{Start: disk.DocumentData.End, End: wholeFlush.End}},
+	}
+)
 
 // flushedSegmentKey holds the number of the last segment that Pebble has.
 var flushedSegmentKey = []byte("\x00a")
@@ -23,11 +42,21 @@ type flusher struct {
 
 // flushMemtable durably adds the indexed table to Pebble, and deletes source, the segment with the same writes.
 func (f *flusher) flushMemtable(table *memtable, source segment) error {
-	if err := f.tables.writeTable(newTableName, func(writer *sstable.Writer) error { return writeMemtable(writer, table) }); err != nil {
-		return err
+	parts, names := []flushPart{wholeFlush}, []string(nil)
+	if table.countBytes() >= minDividedBytes {
+		parts = flushParts
+	}
+	for _, part := range parts {
+		if !table.hasWrites(part.KeyRange) {
+			continue
+		}
+		if err := f.tables.writeTable(part.name, func(writer *sstable.Writer) error { return writeMemtable(writer, table, part.KeyRange) }); err != nil {
+			return err
+		}
+		names = append(names, part.name)
 	}
 	f.reclaimer.countGarbage(table.deleted)
-	if err := f.quarantine.ingestTable(newTableName); err != nil {
+	if err := f.quarantine.ingestTables(names); err != nil {
 		return err
 	}
 	defer f.reclaimer.handleFlush()
@@ -42,7 +71,7 @@ func (f *flusher) checkSpace(table *memtable) error {
 	}
 	// The file can be much smaller than table: it is compressed, and lacks the overwritten and deleted values.
 	if table.fileBytes == 0 {
-		table.fileBytes, err = f.tables.measureTable(func(writer *sstable.Writer) error { return writeMemtable(writer, table) })
+		table.fileBytes, err = f.tables.measureTable(func(writer *sstable.Writer) error { return writeMemtable(writer, table, wholeFlush.KeyRange) })
 		if err != nil {
 			return err
 		}
@@ -58,8 +87,8 @@ func sealMemtable(table *memtable, source segment) {
 
 // writeMemtable relies on all keys of an ingested table having one sequence number, so that its range
 // deletions hide only older tables.
-func writeMemtable(writer *sstable.Writer, table *memtable) (err error) {
-	table.visitPoints(func(r record) bool {
+func writeMemtable(writer *sstable.Writer, table *memtable, bounds disk.KeyRange) (err error) {
+	table.visitPoints(bounds, func(r record) bool {
 		if r.kind == kindSet {
 			err = cmp.Or(err, writer.Set(r.key, r.value))
 		} else {
@@ -68,7 +97,10 @@ func writeMemtable(writer *sstable.Writer, table *memtable) (err error) {
 		return err == nil
 	})
 	for deleted := table.deleted.Iter(); err == nil && deleted.Next(); {
-		err = writer.DeleteRange(deleted.Item().Start, deleted.Item().End)
+		if deleted.Item().Overlaps(bounds) {
+			part := deleted.Item().Intersect(bounds)
+			err = writer.DeleteRange(part.Start, part.End)
+		}
 	}
 	return err
 }

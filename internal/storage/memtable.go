@@ -95,7 +95,7 @@ func (m *memtable) encodeRecords() (records []byte) {
 	for deleted := m.deleted.Iter(); deleted.Next(); {
 		records = appendRecord(records, record{kindDeleteRange, deleted.Item().Start, deleted.Item().End})
 	}
-	m.visitPoints(func(r record) bool {
+	m.visitPoints(wholeFlush.KeyRange, func(r record) bool {
 		records = appendRecord(records, r)
 		return true
 	})
@@ -113,18 +113,34 @@ func (m *memtable) findRecord(key []byte) (r record, found bool) {
 	return record{kind: kindDelete}, m.deleted.findEnd(key) != nil
 }
 
-// visitPoints visits the point writes in key order until visit returns false.
-func (m *memtable) visitPoints(visit func(record) bool) {
+// visitPoints visits the point writes within bounds in key order until visit returns false.
+func (m *memtable) visitPoints(bounds disk.KeyRange, visit func(record) bool) {
 	var touched byte
+	visitEntry := func(entry indexEntry) bool {
+		write := m.getRecord(entry.address)
+		return bytes.Compare(write.key, bounds.Start) < 0 || bytes.Compare(write.key, bounds.End) < 0 && visit(write)
+	}
 	m.points.Walk(func(entries []indexEntry) bool {
+		if len(entries) == 0 || bytes.Compare(m.getRecord(entries[len(entries)-1].address).key, bounds.Start) < 0 {
+			return true
+		}
 		// These loads are independent, so the processor overlaps their cache misses.
 		for _, entry := range entries {
 			data := m.getBytes(entry.address)
 			touched += data[0] + data[min(cacheLineBytes, len(data)-1)] + data[min(2*cacheLineBytes, len(data)-1)]
 		}
-		return !slices.ContainsFunc(entries, func(entry indexEntry) bool { return !visit(m.getRecord(entry.address)) })
+		return !slices.ContainsFunc(entries, func(entry indexEntry) bool { return !visitEntry(entry) })
 	})
 	runtime.KeepAlive(touched)
+}
+
+// hasWrites reports whether the indexed table has a point write or a range deletion within bounds.
+func (m *memtable) hasWrites(bounds disk.KeyRange) (found bool) {
+	m.visitPoints(bounds, func(record) bool {
+		found = true
+		return false
+	})
+	return found || slices.ContainsFunc(m.deleted.Items(), bounds.Overlaps)
 }
 
 // cursor iterates over the point writes in a range of a memtable.

@@ -97,12 +97,16 @@ func (q *quarantine) retryOperation(operation func() error) error {
 	return fmt.Errorf("%w: %d reads have failed, and the last was of the %w", ErrCorrupt, maxIsolationCount, cause)
 }
 
-// ingestTable adds the table with name to Pebble, which reads other tables to choose its level.
-func (q *quarantine) ingestTable(name string) error {
+// ingestTables atomically adds the tables with names to Pebble, which reads other tables to choose their levels.
+func (q *quarantine) ingestTables(names []string) error {
+	var paths []string
+	for _, name := range names {
+		paths = append(paths, q.tables.getPath(name))
+	}
 	return q.retryOperation(func() error {
 		q.ingestMutex.Lock()
 		defer q.ingestMutex.Unlock()
-		return q.db.Ingest(context.Background(), []string{q.tables.getPath(name)})
+		return q.db.Ingest(context.Background(), paths)
 	})
 }
 

@@ -225,3 +225,27 @@ func TestNearlyFullDiskIsRefused(t *testing.T) {
 	_, err := storage.Open(storage.Config{Directory: "/data", FS: sizedFS{vfs.NewMem(), 1 << 20}})
 	require.ErrorIs(t, err, storage.ErrDiskFull)
 }
+
+func TestDividedFlushKeepsEveryWriteAndDeletion(t *testing.T) {
+	fs := vfs.NewMem()
+	store, err := tryOpenStore(t, sizedFS{FS: fs}, "data", 8<<20)
+	require.NoError(t, err)
+	prefixes := []string{"m", "r\x00", "r\x01", "r\xff", "s", "y"}
+	for _, prefix := range prefixes {
+		store.fill(prefix+"old", 10, 100)
+	}
+	store.fill("r\x02", 2000, 10_000)
+	store.DeleteRange([]byte("n"), []byte("t"))
+	for _, prefix := range prefixes {
+		store.fill(prefix+"new", 300, 10_000)
+	}
+	store.close()
+	store, err = tryOpenStore(t, sizedFS{FS: fs}, "data", 8<<20)
+	require.NoError(t, err)
+	defer store.close()
+	var counts []int
+	for _, prefix := range prefixes {
+		counts = append(counts, store.countKeysWithPrefix(prefix))
+	}
+	require.Equal(t, []int{310, 300, 300, 300, 300, 310}, counts)
+}

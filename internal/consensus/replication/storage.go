@@ -26,7 +26,7 @@ const (
 // are adjacent in the store, and compactions rarely rewrite older ones with them.
 func (e *Engine) allocateStorageID(key string) storageID {
 	if location.IsShardKey(key) && e.env.ClusterVersion.IsFinalized() {
-		return storageID(e.env.NewID() + 1) // See disk.GetPrefixLength.
+		return storageID(e.env.NewID()>>9<<1 | 2) // See disk.GetPrefixLength and disk.DocumentData.
 	}
 	if e.lastStorageID == 0 {
 		e.lastStorageID = storageID(e.env.NewID())

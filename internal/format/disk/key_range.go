@@ -35,6 +35,17 @@ func (r KeyRange) Union(other KeyRange) KeyRange {
 	return r
 }
 
+// Intersect returns the keys that are in both ranges, which must overlap.
+func (r KeyRange) Intersect(other KeyRange) KeyRange {
+	if bytes.Compare(other.Start, r.Start) > 0 {
+		r.Start = other.Start
+	}
+	if bytes.Compare(other.End, r.End) < 0 {
+		r.End = other.End
+	}
+	return r
+}
+
 func (r KeyRange) String() string { return fmt.Sprintf("[%q, %q)", r.Start, r.End) }
 
 // NodeMetadata holds the store's own keys and the tables that concern the whole node. No peer can
@@ -44,3 +55,6 @@ var NodeMetadata = KeyRange{[]byte{0}, []byte{byte(TableDormant)}}
 // ReplicaData is the range of TableReplicaData, in which damage concerns only the replicas that own the
 // keys. The tables outside NodeMetadata and ReplicaData are the catalog, which lists those replicas.
 var ReplicaData = KeyRange{[]byte{byte(TableReplicaData)}, []byte{byte(TableReplicaData) + 1}}
+
+// DocumentData is ReplicaData without the storage IDs whose first byte is 0, which home shards get.
+var DocumentData = KeyRange{[]byte{byte(TableReplicaData), 1}, ReplicaData.End}

@@ -132,11 +132,11 @@ const (
 // GetPrefixLength returns the length of the part of key that the store's Bloom filters index. A scan
 // whose bounds have the same prefix skips the files without it.
 //
-// The values of an even storage ID are indexed one by one. That suits a home shard, which has keys in every file and is read
-// by single keys. Formats before 5 have only odd storage IDs.
+// The values of an even storage ID whose first byte is 0 are indexed one by one. That suits a home shard, which has keys in
+// every file and is read by single keys. Formats before 5 have only odd storage IDs.
 func GetPrefixLength(key []byte) int {
 	if len(key) > replicaSectionLength && Table(key[0]) == TableReplicaData &&
-		(key[replicaSectionLength-2]&1 == 1 || key[replicaSectionLength-1] != ValueSection) {
+		(key[1] != 0 || key[replicaSectionLength-2]&1 == 1 || key[replicaSectionLength-1] != ValueSection) {
 		return replicaSectionLength
 	}
 	return len(key)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -60,7 +61,10 @@ func (c *encryptedConn) ConnectionState() tls.ConnectionState {
 			header.RecordHeader[0] >= 'A' && header.RecordHeader[0] <= 'Z' {
 			_, _ = io.WriteString(header.Conn, plaintextRefusal) // The connection closes either way.
 		}
-		c.config.Logger.Warn("TLS handshake error", "address", c.RemoteAddr().String(), "error", err)
+		// The client libraries race several dials, and close the ones that lose.
+		if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
+			c.config.Logger.Warn("TLS handshake error", "address", c.RemoteAddr().String(), "error", err)
+		}
 		c.Close()
 	}
 	_ = c.SetDeadline(time.Time{})

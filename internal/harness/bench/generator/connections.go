@@ -24,7 +24,7 @@ import (
 	"github.com/bivane/fabric/internal/security/auth"
 )
 
-// maxSharedConnections bounds the connections of all sites' shared clients.
+// maxSharedConnections bounds the connections of all shared clients, unless there are more nodes.
 const maxSharedConnections = 1000
 
 // tokenMargin covers the parts of a run before and after its measured duration.
@@ -78,17 +78,16 @@ type connectionPool struct {
 	mutex sync.Mutex
 	// available holds the connections that have capacity for a member.
 	available map[destination][]*connection
-	// shared[site] holds the connections of clients without a lasting session, which take turns.
-	shared     [][]*connection
-	sharedUses []int
+	// shared holds the connections of clients without a lasting session, which take turns.
+	shared     map[destination][]*connection
+	sharedUses map[destination]int
 	random     *rand.Rand
 }
 
 func newConnectionPool(g *generator) *connectionPool {
-	siteCount := len(g.world.Sites)
 	pool := &connectionPool{
 		generator: g, nodesByAddress: map[string]endpoint{}, random: g.world.NewRandom("shared connections", g.job.Index),
-		available: map[destination][]*connection{}, shared: make([][]*connection, siteCount), sharedUses: make([]int, siteCount),
+		available: map[destination][]*connection{}, shared: map[destination][]*connection{}, sharedUses: map[destination]int{},
 	}
 	pool.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 	pool.tlsConfig.RootCAs.AppendCertsFromPEM(g.job.AuthorityPEM)
@@ -230,20 +229,18 @@ func (p *connectionPool) releaseConnection(c *connection) {
 	p.available[c.destination] = available
 }
 
-// getSharedClient returns a connection to site. It holds no state about any document.
-func (p *connectionPool) getSharedClient(site int) *client.Client {
+// getSharedClient returns a connection to the node of site that a client of documentID would choose. It holds no state about any document.
+func (p *connectionPool) getSharedClient(site int, documentID string) *client.Client {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	world := p.generator.world
-	index := p.sharedUses[site] % max(1, min(2*world.NodeCounts[site], maxSharedConnections/len(world.Sites)))
-	p.sharedUses[site]++
-	if index == len(p.shared[site]) {
-		// An arbitrary main document keeps the client on one node, whichever documents it writes.
-		user, documentID := world.DrawUser(p.random, site, 0), fmt.Sprint(rand.Int())
-		shared := p.newConnection(workload.Member{User: user}, documentID)
-		shared.disablesStandby, p.shared[site] = true, append(p.shared[site], shared)
+	target := destination{site, protocol.SelectNodeIndex(documentID, len(p.sortedURLs[site]))}
+	index := p.sharedUses[target] % max(1, min(2, maxSharedConnections/len(p.nodesByAddress)))
+	p.sharedUses[target]++
+	if index == len(p.shared[target]) {
+		shared := p.newConnection(workload.Member{User: p.generator.world.DrawUser(p.random, site, 0)}, documentID)
+		shared.disablesStandby, p.shared[target] = true, append(p.shared[target], shared)
 	}
-	return p.shared[site][index].getClient()
+	return p.shared[target][index].getClient()
 }
 
 func (c *connection) isFull() bool { return c.memberCount == c.capacity }

@@ -125,7 +125,7 @@ func (g *generator) preloadDocuments(ctx context.Context) error {
 	if err := g.forEachDocument(ctx, (*document).preloadContent); err != nil {
 		return err
 	}
-	err := g.runConcurrently(ctx, g.stored.listDocuments(g.stored.buildEmpty), g.job.StoredConcurrency, (*document).preloadContent)
+	err := g.runConcurrently(ctx, g.stored.listDocuments(g.stored.buildEmpty), g.job.StoredConcurrency, preloadTimeout, (*document).preloadContent)
 	count := g.recorder.getProgress().PreloadedDocuments
 	g.recorder.updateMeasurements(func(m *result.Measurements) { m.Documents = count })
 	return err

@@ -25,7 +25,7 @@ func (d *document) openDocument(requested, typingStart time.Duration) {
 func (d *document) createWithGeneratedID(scheduled time.Duration) {
 	g := d.generator
 	g.requests.startTask(func(ctx context.Context) {
-		documentID, err := g.connections.getSharedClient(d.plan.CreationSite).CreateWithPrefix(ctx, d.plan.ID+"/")
+		documentID, err := g.connections.getSharedClient(d.plan.CreationSite, d.plan.ID).CreateWithPrefix(ctx, d.plan.ID+"/")
 		if err != nil {
 			d.reportFailure("the creation", explainError(ctx, err))
 			return
@@ -78,7 +78,7 @@ func (d *document) deleteWhenUnused(ctx context.Context) {
 	site := g.faults.findHealthySite(d.phase.Centre)
 	err := d.readFinalContent(ctx, site)
 	startedAt := g.getTime()
-	if err = errors.Join(err, g.connections.getSharedClient(site).Delete(ctx, d.plan.ID)); err != nil {
+	if err = errors.Join(err, g.connections.getSharedClient(site, d.plan.ID).Delete(ctx, d.plan.ID)); err != nil {
 		d.reportFailure("the deletion", err)
 	} else if startedAt >= 0 {
 		d.updateGroup(func(group *result.Group) { group.Delete.Record(result.ToMilliseconds(g.getTime() - startedAt)) })
@@ -90,7 +90,7 @@ func (d *document) hasPendingEdits() bool {
 }
 
 func (d *document) verifyDeletion(ctx context.Context, site int) {
-	_, err := d.generator.connections.getSharedClient(site).Read(ctx, d.plan.ID, client.ReadOptions{})
+	_, err := d.generator.connections.getSharedClient(site, d.plan.ID).Read(ctx, d.plan.ID, client.ReadOptions{})
 	d.generator.recorder.responseCount.Add(1)
 	switch code := client.GetErrorCode(err); {
 	case code == protocol.CodeDeleted:
@@ -114,7 +114,7 @@ func (d *document) moveToBestCore(ctx context.Context) error {
 	if core < 0 {
 		return nil
 	}
-	connection := g.connections.getSharedClient(g.faults.findHealthySite(site))
+	connection := g.connections.getSharedClient(g.faults.findHealthySite(site), d.plan.ID)
 	_, err := connection.Create(ctx, d.plan.ID)
 	if err == nil {
 		_, err = connection.Move(ctx, d.plan.ID, g.world.Sites[core].Name)

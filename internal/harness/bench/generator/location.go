@@ -111,7 +111,7 @@ func (d *document) getUserSite() int {
 // queryLocation asks where the document is, at the healthy site that is nearest to the given one.
 func (d *document) queryLocation(ctx context.Context, site int) (*client.Location, error) {
 	g := d.generator
-	answer, err := g.connections.getSharedClient(g.faults.findHealthySite(site)).Locate(ctx, d.plan.ID)
+	answer, err := g.connections.getSharedClient(g.faults.findHealthySite(site), d.plan.ID).Locate(ctx, d.plan.ID)
 	if err != nil {
 		return nil, fmt.Errorf("locate: %w", err)
 	}

@@ -71,7 +71,7 @@ func (d *document) writeEdits(ctx context.Context, role string, site int, edits 
 		writer = d.newShortWriter(clientID)
 	})
 	var unchecked sync.WaitGroup // Flush may return before the last OnAck has run.
-	session, err := g.connections.getSharedClient(site).Open(d.plan.ID, client.SessionOptions{
+	session, err := g.connections.getSharedClient(site, d.plan.ID).Open(d.plan.ID, client.SessionOptions{
 		ClientID: clientID, SkipHistory: true,
 		OnAck: func(ack client.Ack) {
 			g.recorder.responseCount.Add(1)
@@ -120,7 +120,7 @@ func (d *document) preloadContent(ctx context.Context) error {
 	if g.job.Scenario.IsSampled(plan.Group) && plan.InitialBytes > 0 {
 		return d.writeEdits(ctx, preloadRole, plan.CreationSite, d.listInitialEdits(0, 1))
 	}
-	if _, err := g.connections.getSharedClient(plan.CreationSite).Create(ctx, plan.ID); err != nil {
+	if _, err := g.connections.getSharedClient(plan.CreationSite, d.plan.ID).Create(ctx, plan.ID); err != nil {
 		return fmt.Errorf("create at %s: %w", g.world.Sites[plan.CreationSite].Name, err)
 	}
 	g.recorder.responseCount.Add(1)
@@ -162,7 +162,7 @@ func (d *document) listInitialEdits(writerIndex, writerCount int) iter.Seq[[]byt
 
 // readAll reads the whole document at site, and checks each page as it arrives.
 func (d *document) readAll(ctx context.Context, site int, reader *checker.Reader, isMeasured bool) error {
-	connection := d.generator.connections.getSharedClient(site)
+	connection := d.generator.connections.getSharedClient(site, d.plan.ID)
 	var headSeq uint64
 	for isFirst := true; isFirst || reader.Position() < headSeq; isFirst = false {
 		answer, err := connection.Read(ctx, d.plan.ID, client.ReadOptions{After: reader.Position()})

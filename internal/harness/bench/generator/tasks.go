@@ -16,13 +16,13 @@ import (
 
 // Each timeout counts from the last progress, so that it does not depend on the size of a run.
 const (
-	stageTimeout  = 30 * time.Second
-	drainTimeout  = checker.MaxRecoveryTime + 5*time.Second
-	repairTimeout = 60 * time.Second
-	pollInterval  = 50 * time.Millisecond
+	stageTimeout = 30 * time.Second
+	// Loading overloads the busiest nodes on purpose, and they may refuse one generator while they serve others.
+	preloadTimeout = 5 * time.Minute
+	drainTimeout   = checker.MaxRecoveryTime + 5*time.Second
+	repairTimeout  = 60 * time.Second
+	pollInterval   = 50 * time.Millisecond
 )
-
-var errNoProgress = fmt.Errorf("no request made progress for %v", stageTimeout)
 
 // sleepFor waits for duration and reports whether ctx is still active.
 func sleepFor(ctx context.Context, duration time.Duration) bool {
@@ -45,18 +45,18 @@ func waitWhileProgressing(ctx context.Context, timeout time.Duration, countRemai
 
 // forEachDocument runs action for every document, Job.Concurrency at a time.
 func (g *generator) forEachDocument(ctx context.Context, action func(*document, context.Context) error) error {
-	return g.runConcurrently(ctx, slices.Values(g.documents), g.job.Concurrency, action)
+	return g.runConcurrently(ctx, slices.Values(g.documents), g.job.Concurrency, stageTimeout, action)
 }
 
-// runConcurrently cancels the actions' context at the first error, and when no response has arrived for stageTimeout.
+// runConcurrently cancels the actions' context at the first error, and when no response has arrived for timeout.
 func (g *generator) runConcurrently(
-	ctx context.Context, documents iter.Seq[*document], concurrency int, action func(*document, context.Context) error,
+	ctx context.Context, documents iter.Seq[*document], concurrency int, timeout time.Duration, action func(*document, context.Context) error,
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		waitWhileProgressing(ctx, stageTimeout, func() int { return 1 + int(g.recorder.responseCount.Load()) })
-		cancel(errNoProgress)
+		waitWhileProgressing(ctx, timeout, func() int { return 1 + int(g.recorder.responseCount.Load()) })
+		cancel(fmt.Errorf("no request made progress for %v", timeout))
 	}()
 	group, actionCtx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)

@@ -19,7 +19,7 @@ func (g *generator) verifyDocuments(ctx context.Context) {
 	}
 	_ = g.forEachDocument(ctx, verify)
 	g.verifySubscriptions(ctx)
-	_ = g.runConcurrently(ctx, g.stored.listDocuments(g.stored.buildLoaded), g.job.StoredConcurrency, verify)
+	_ = g.runConcurrently(ctx, g.stored.listDocuments(g.stored.buildLoaded), g.job.StoredConcurrency, stageTimeout, verify)
 }
 
 func (g *generator) verifySubscriptions(ctx context.Context) {

@@ -121,7 +121,7 @@ func (d *document) finishYjsEdits() {
 func (d *document) readFinalYjsContent(ctx context.Context, site int, name string) error {
 	var reader *checker.YjsReader
 	d.withLock(func() { reader = d.yjsHistory.BeginFinalRead(name) })
-	answer, err := d.generator.connections.getSharedClient(site).ReadAll(ctx, d.plan.ID, 0)
+	answer, err := d.generator.connections.getSharedClient(site, d.plan.ID).ReadAll(ctx, d.plan.ID, 0)
 	if err != nil && client.GetErrorCode(err) != codeNotFound {
 		return err
 	}
