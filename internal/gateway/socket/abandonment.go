@@ -41,13 +41,15 @@ func (s peerState) isAbandoned() bool { return s.hasClosed && s.idleTime >= minA
 // WatchAbandonment returns a function that reports whether r has waited, as in a paused node, and its client
 // has closed the connection. The request's context ends too, but only after a race with the handler.
 //
-// Call it before reading the body. The rest of a large one arrives only then, which hides the wait.
+// Call it before reading the body. The rest of a large one arrives only then, which hides the wait. Call it before TakeArrival too.
 func WatchAbandonment(r *http.Request) (isAbandoned func() bool) {
 	conn, found := r.Context().Value(connKey{}).(*backlogConn)
 	if !found {
 		return func() bool { return false }
 	}
 	initial := getPeerState(conn.Stream)
+	// Only the kernel has seen a request arrive while the process was not running.
+	conn.kernelWait = initial.idleTime
 	// A client with a closed window may send a little data with each probe, which hides its wait too.
 	if (r.ContentLength < 0 || r.ContentLength >= minStalledBytes) && readSocket(conn.Stream, readUnreadBytes) >= minStalledBytes {
 		initial.idleTime = max(initial.idleTime, initial.outputIdleTime)

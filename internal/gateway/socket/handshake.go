@@ -52,7 +52,8 @@ func RecordProtocol(r *http.Request) {
 func TakeArrival(r *http.Request) (arrival capacity.Arrival) {
 	if conn, found := r.Context().Value(connKey{}).(*backlogConn); found {
 		arrival, conn.arrival = conn.arrival, arrival
-		arrival.Wait = max(arrival.Wait, time.Duration(conn.readWait.Swap(0)))
+		arrival.Wait = max(arrival.Wait, time.Duration(conn.readWait.Swap(0)), conn.kernelWait)
+		conn.kernelWait = 0
 	}
 	return arrival
 }

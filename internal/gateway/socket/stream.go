@@ -43,6 +43,8 @@ type backlogConn struct {
 	// handshakeGate, unless it is nil, admits the connection in its first Read, which sets arrival.
 	handshakeGate *capacity.Gate
 	arrival       capacity.Arrival
+	// kernelWait is how long the kernel had held the last HTTP request when its handler started. That handler owns it.
+	kernelWait time.Duration
 	// readWait is the time.Duration for which the last input waited to be read.
 	readWait atomic.Int64
 	// hasInput is set by the first Read that returns data.
