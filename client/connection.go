@@ -175,6 +175,8 @@ func (c *connection) handleMessage(message *protocol.ServerMessage) {
 	switch body := message.Body.(type) {
 	case *protocol.ServerMessage_Pong:
 		c.handlePong(body.Pong)
+	case *protocol.ServerMessage_InProgress:
+		c.recordProgress()
 	case *protocol.ServerMessage_Busy:
 		c.recordBusy(body.Busy)
 		c.timer.Reset(c.busyUntil - readClock())

@@ -50,7 +50,11 @@ func (c *Client) retryAttempts(ctx context.Context, documentID string, attempt a
 		} else {
 			isOutcomeUnknown = true
 		}
-		conn.forgetProgress()
+		if failure.GetCode() == protocol.CodeInProgress {
+			conn.recordProgress()
+		} else {
+			conn.forgetProgress()
+		}
 		if ctx.Err() == nil {
 			lastError = err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -45,8 +46,15 @@ func (c *Client) WriteSnapshotIf(ctx context.Context, documentID string, history
 // this and every later compaction keep deleted content, as gc: false does in Yjs.
 func (c *Client) CompactYjsDocument(ctx context.Context, documentID string, keepsDeleted bool) error {
 	path := fmt.Sprintf("/yjs/%s?gc=%t", url.PathEscape(documentID), !keepsDeleted)
+	var minSeqParameter string
 	return c.retryOperation(ctx, documentID, func(conn *connection, token string) error {
-		return conn.sendHTTPRequest(ctx, token, http.MethodPost, path, nil)
+		err := conn.sendHTTPRequest(ctx, token, http.MethodPost, path+minSeqParameter, nil)
+		// A node of release 0.3.0 would refuse the parameter, so only the repetition of in_progress has it.
+		minSeqParameter = ""
+		if failure, _ := errors.AsType[*Error](err); failure.GetCode() == protocol.CodeInProgress && failure.Seq > 0 {
+			minSeqParameter = fmt.Sprint("&min_seq=", failure.Seq)
+		}
+		return err
 	})
 }
 

@@ -66,6 +66,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [client-expiry.md](decisions/client-expiry.md): forgetting past clients without applying a retry twice.
 - [final-answers.md](decisions/final-answers.md): keeping an abandoned attempt from taking effect after its request was answered.
 - [tenant-shares.md](decisions/tenant-shares.md): keeping one tenant's flood from delaying the others.
+- [one-deadline.md](decisions/one-deadline.md): a first byte within 5 s for work of any size.
 - [slow-request-log.md](decisions/slow-request-log.md): explaining a slow request in one log line.
 - [presence.md](decisions/presence.md): keeping cursors correct across moves, failovers and disconnections.
 - [conditional-append.md](decisions/conditional-append.md): keeping nearby editors from starving a distant one.
@@ -380,7 +381,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A short read waited for the transfers of other readers](bugs/short-read-waits.md)
 - [A node that started on a slow disk accepted connections and was silent](bugs/silent-starting-node.md)
 - [A subscriber heard nothing while a slow link delayed its edits](bugs/silent-subscriber.md)
-- [The audit sees answers just after 5 s](bugs/late-answers-in-the-audit.md)
+- [The audit saw answers just after 5 s](bugs/late-answers-in-the-audit.md)
 - [One client's refusals starve other HTTP writers](bugs/refusals-starve-http-writers.md)
 - [A starting node with a slow clock accepted expired tokens](bugs/slow-clock-at-start.md)
 - [A follower with a slow disk exceeded `memory_mb`](bugs/slow-disk-exceeds-memory.md)
@@ -394,7 +395,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One invalid edit kept a snapshot's content from connected clients](bugs/snapshot-content-misses-clients.md)
 - [A small snapshot was refused only after 5.7 s](bugs/snapshot-refused-late.md)
 - [A token with only `snapshot` appended edits](bugs/snapshot-token-appends.md)
-- [Behind nginx, a snapshot waits 150 s for a hung node (partly open)](bugs/snapshot-waits-for-hung-node.md)
+- [Behind nginx, a snapshot waits 150 s for a hung node](bugs/snapshot-waits-for-hung-node.md)
 - [Late fragments of an earlier connection entered another request](bugs/spliced-payload.md)
 - [A stale replica suspended an intact document, and an older tombstone then hid it](bugs/stale-replica-suspends-intact-document.md)
 - [A stalled upload blocked the next restore](bugs/stalled-restore-upload.md)

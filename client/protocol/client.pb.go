@@ -452,6 +452,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Busy
 	//	*ServerMessage_AvoidSiteMs
 	//	*ServerMessage_StandbyWarning
+	//	*ServerMessage_InProgress
 	//	*ServerMessage_Broadcast
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -646,6 +647,15 @@ func (x *ServerMessage) GetStandbyWarning() StandbyWarning {
 	return StandbyWarning_STANDBY_WARNING_UNSPECIFIED
 }
 
+func (x *ServerMessage) GetInProgress() *InProgress {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_InProgress); ok {
+			return x.InProgress
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetBroadcast() *Broadcast {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_Broadcast); ok {
@@ -736,6 +746,10 @@ type ServerMessage_StandbyWarning struct {
 	StandbyWarning StandbyWarning `protobuf:"varint,320,opt,name=standby_warning,json=standbyWarning,proto3,enum=bivane.client.v1.StandbyWarning,oneof"`
 }
 
+type ServerMessage_InProgress struct {
+	InProgress *InProgress `protobuf:"bytes,480,opt,name=in_progress,json=inProgress,proto3,oneof"`
+}
+
 type ServerMessage_Broadcast struct {
 	Broadcast *Broadcast `protobuf:"bytes,540,opt,name=broadcast,proto3,oneof"`
 }
@@ -771,6 +785,8 @@ func (*ServerMessage_Busy) isServerMessage_Body() {}
 func (*ServerMessage_AvoidSiteMs) isServerMessage_Body() {}
 
 func (*ServerMessage_StandbyWarning) isServerMessage_Body() {}
+
+func (*ServerMessage_InProgress) isServerMessage_Body() {}
 
 func (*ServerMessage_Broadcast) isServerMessage_Body() {}
 
@@ -4232,6 +4248,44 @@ func (x *Pong) GetKeepaliveMs() uint32 {
 	return 0
 }
 
+// The Request with this ID, or a large Append of this session, needs more than 5 s and is still running.
+// It is repeated every 2.5 s until the answer.
+type InProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InProgress) Reset() {
+	*x = InProgress{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InProgress) ProtoMessage() {}
+
+func (x *InProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InProgress.ProtoReflect.Descriptor instead.
+func (*InProgress) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{52}
+}
+
 // Busy says that the node works, but that its answers are slow. A busy node sends it on each connection
 // that awaits an answer, and repeats it before it expires. A node that has stopped or hangs sends none.
 //
@@ -4251,7 +4305,7 @@ type Busy struct {
 
 func (x *Busy) Reset() {
 	*x = Busy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4263,7 +4317,7 @@ func (x *Busy) String() string {
 func (*Busy) ProtoMessage() {}
 
 func (x *Busy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4276,7 +4330,7 @@ func (x *Busy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busy.ProtoReflect.Descriptor instead.
 func (*Busy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{52}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Busy) GetDurationMs() uint32 {
@@ -4312,7 +4366,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[53]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4378,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[53]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4391,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{53}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Error) GetCode() string {
@@ -4407,7 +4461,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\astandby\x18\xc0\x02 \x01(\v2\x19.bivane.client.v1.StandbyH\x00R\astandby\x12/\n" +
 	"\x12primary_silence_ms\x18\xc1\x02 \x01(\rH\x00R\x10primarySilenceMs\x12<\n" +
 	"\tbroadcast\x18\x9c\x04 \x01(\v2\x1b.bivane.client.v1.BroadcastH\x00R\tbroadcastB\x06\n" +
-	"\x04body\"\xd9\a\n" +
+	"\x04body\"\x9b\b\n" +
 	"\rServerMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12/\n" +
 	"\x05hello\x18\x02 \x01(\v2\x17.bivane.client.v1.HelloH\x00R\x05hello\x122\n" +
@@ -4427,7 +4481,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x10presence_refused\x18\x0e \x01(\v2\x17.bivane.client.v1.ErrorH\x00R\x0fpresenceRefused\x12,\n" +
 	"\x04busy\x18\x0f \x01(\v2\x16.bivane.client.v1.BusyH\x00R\x04busy\x12$\n" +
 	"\ravoid_site_ms\x18\x10 \x01(\rH\x00R\vavoidSiteMs\x12L\n" +
-	"\x0fstandby_warning\x18\xc0\x02 \x01(\x0e2 .bivane.client.v1.StandbyWarningH\x00R\x0estandbyWarning\x12<\n" +
+	"\x0fstandby_warning\x18\xc0\x02 \x01(\x0e2 .bivane.client.v1.StandbyWarningH\x00R\x0estandbyWarning\x12@\n" +
+	"\vin_progress\x18\xe0\x03 \x01(\v2\x1c.bivane.client.v1.InProgressH\x00R\n" +
+	"inProgress\x12<\n" +
 	"\tbroadcast\x18\x9c\x04 \x01(\v2\x1b.bivane.client.v1.BroadcastH\x00R\tbroadcastB\x06\n" +
 	"\x04body\"\xa5\x04\n" +
 	"\x05Hello\x12\x12\n" +
@@ -4719,7 +4775,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\rR\x05nonce\"?\n" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\rR\x05nonce\x12!\n" +
-	"\fkeepalive_ms\x18\x02 \x01(\rR\vkeepaliveMs\"J\n" +
+	"\fkeepalive_ms\x18\x02 \x01(\rR\vkeepaliveMs\"\f\n" +
+	"\n" +
+	"InProgress\"J\n" +
 	"\x04Busy\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\rR\n" +
 	"durationMs\x12!\n" +
@@ -4749,7 +4807,7 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_client_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_bivane_client_v1_client_proto_goTypes = []any{
 	(StandbyWarning)(0),        // 0: bivane.client.v1.StandbyWarning
 	(*ClientFrame)(nil),        // 1: bivane.client.v1.ClientFrame
@@ -4804,8 +4862,9 @@ var file_bivane_client_v1_client_proto_goTypes = []any{
 	(*Replica)(nil),            // 50: bivane.client.v1.Replica
 	(*Ping)(nil),               // 51: bivane.client.v1.Ping
 	(*Pong)(nil),               // 52: bivane.client.v1.Pong
-	(*Busy)(nil),               // 53: bivane.client.v1.Busy
-	(*Error)(nil),              // 54: bivane.client.v1.Error
+	(*InProgress)(nil),         // 53: bivane.client.v1.InProgress
+	(*Busy)(nil),               // 54: bivane.client.v1.Busy
+	(*Error)(nil),              // 55: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	3,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
@@ -4824,57 +4883,58 @@ var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	15, // 13: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
 	18, // 14: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
 	22, // 15: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	54, // 16: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	54, // 17: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	55, // 16: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	55, // 17: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
 	25, // 18: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
 	48, // 19: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
 	52, // 20: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	54, // 21: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	54, // 22: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
-	53, // 23: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
+	55, // 21: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	55, // 22: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	54, // 23: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
 	0,  // 24: bivane.client.v1.ServerMessage.standby_warning:type_name -> bivane.client.v1.StandbyWarning
-	24, // 25: bivane.client.v1.ServerMessage.broadcast:type_name -> bivane.client.v1.Broadcast
-	7,  // 26: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
-	10, // 27: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
-	9,  // 28: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
-	7,  // 29: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
-	13, // 30: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
-	16, // 31: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	54, // 32: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
-	13, // 33: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
-	17, // 34: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
-	19, // 35: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
-	20, // 36: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
-	23, // 37: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
-	38, // 38: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
-	43, // 39: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
-	44, // 40: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
-	45, // 41: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	47, // 42: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
-	36, // 43: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
-	37, // 44: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
-	30, // 45: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
-	33, // 46: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
-	39, // 47: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
-	42, // 48: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
-	29, // 49: bivane.client.v1.Request.revoke:type_name -> bivane.client.v1.Revoke
-	32, // 50: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
-	35, // 51: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
-	41, // 52: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
-	46, // 53: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
-	54, // 54: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	13, // 55: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	18, // 56: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	49, // 57: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	31, // 58: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
-	34, // 59: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
-	40, // 60: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
-	50, // 61: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	53, // 25: bivane.client.v1.ServerMessage.in_progress:type_name -> bivane.client.v1.InProgress
+	24, // 26: bivane.client.v1.ServerMessage.broadcast:type_name -> bivane.client.v1.Broadcast
+	7,  // 27: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
+	10, // 28: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
+	9,  // 29: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
+	7,  // 30: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
+	13, // 31: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
+	16, // 32: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
+	55, // 33: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	13, // 34: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
+	17, // 35: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
+	19, // 36: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
+	20, // 37: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
+	23, // 38: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
+	38, // 39: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
+	43, // 40: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
+	44, // 41: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
+	45, // 42: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
+	47, // 43: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	36, // 44: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
+	37, // 45: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
+	30, // 46: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
+	33, // 47: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
+	39, // 48: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
+	42, // 49: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
+	29, // 50: bivane.client.v1.Request.revoke:type_name -> bivane.client.v1.Revoke
+	32, // 51: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
+	35, // 52: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
+	41, // 53: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
+	46, // 54: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	55, // 55: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	13, // 56: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	18, // 57: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	49, // 58: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	31, // 59: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
+	34, // 60: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
+	40, // 61: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
+	50, // 62: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -4913,6 +4973,7 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ServerMessage_Busy)(nil),
 		(*ServerMessage_AvoidSiteMs)(nil),
 		(*ServerMessage_StandbyWarning)(nil),
+		(*ServerMessage_InProgress)(nil),
 		(*ServerMessage_Broadcast)(nil),
 	}
 	file_bivane_client_v1_client_proto_msgTypes[4].OneofWrappers = []any{}
@@ -4947,7 +5008,7 @@ func file_bivane_client_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

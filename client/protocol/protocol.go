@@ -37,6 +37,7 @@ const (
 	CodeNotInitialized  = "not_initialized"
 	CodeShuttingDown    = "shutting_down"
 	CodeUploadTimeout   = "upload_timeout"
+	CodeInProgress      = "in_progress"
 )
 
 // Codes of terminal errors.
@@ -94,6 +95,7 @@ var retryAfterMs = map[string]uint32{
 	CodeNotInitialized:  1000,
 	CodeShuttingDown:    1000,
 	CodeUploadTimeout:   100,
+	CodeInProgress:      100,
 }
 
 // NewError returns an error with a formatted message. The code decides whether it is retryable.

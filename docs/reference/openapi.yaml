@@ -263,6 +263,8 @@ paths:
     post:
       operationId: compactYjsDocument
       summary: Compact a Yjs document now. Needs "write".
+      parameters:
+        - { name: min_seq, in: query, description: The seq of an in_progress error. The compaction of an earlier attempt answers this request if it has reached that seq., schema: { $ref: "#/components/schemas/Number" } }
       responses:
         "200":
           description: The state after compaction.
@@ -409,6 +411,7 @@ components:
             - not_initialized
             - shutting_down
             - upload_timeout
+            - in_progress
             - not_found
             - deleted
             - client_seq_gap

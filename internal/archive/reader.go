@@ -84,6 +84,7 @@ func locateVersion(split *document.Split, read *wire.HistoryRead, head *wire.His
 // ReadHistory runs both steps for a request of this node's gateway. The response has a page or versions.
 func (r *Reader) ReadHistory(documentID string, request *wire.Request, done func(*wire.Response)) {
 	h := &historyRead{Reader: r, documentID: documentID, read: request.GetHistoryRead(), done: done, receivedAt: r.env.Clock.Now() - request.GetElapsed()}
+	h.acceptsInterim = request.AcceptsInterim
 	r.service.Submit(documentID, request, func(response *wire.Response) {
 		switch h.head = response.HistoryHead; {
 		case response.Error != nil:
@@ -98,11 +99,12 @@ func (r *Reader) ReadHistory(documentID string, request *wire.Request, done func
 
 type historyRead struct {
 	*Reader
-	documentID string
-	read       *wire.HistoryRead
-	head       *wire.HistoryHead
-	receivedAt time.Duration
-	done       func(*wire.Response)
+	documentID     string
+	read           *wire.HistoryRead
+	head           *wire.HistoryHead
+	receivedAt     time.Duration
+	done           func(*wire.Response)
+	acceptsInterim bool
 }
 
 func (h *historyRead) finishPage(seq uint64, snapshot *wire.Snapshot, edits []*wire.Edit) {
@@ -120,9 +122,10 @@ func (h *historyRead) readDocument() {
 	}
 	request := &wire.Request{HistoryId: h.head.HistoryId, Operation: &wire.Request_Read{Read: &wire.Read{After: h.read.After, Limit: h.read.Limit}}}
 	request.SetElapsed(h.env.Clock.Now() - h.receivedAt)
+	request.AcceptsInterim = h.acceptsInterim
 	h.service.Submit(h.documentID, request, func(response *wire.Response) {
 		switch page := response.Page; {
-		case response.Error != nil:
+		case response.Error != nil || response.IsInterim:
 			h.done(response)
 		case page.Snapshot.GetSeq() > seq:
 			h.done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "a snapshot has just replaced seq %d, so the next attempt reads the archive", seq))
@@ -183,7 +186,13 @@ func (h *historyRead) allocateData(page *wire.Page, totalBytes int, next func())
 		return
 	}
 	done := h.done
+	interimTimer := h.env.Clock.AfterFunc(max(0, h.receivedAt+timeouts.RequestDeadline-h.env.Clock.Now()), func() {
+		if h.acceptsInterim {
+			done(&wire.Response{IsInterim: true})
+		}
+	})
 	h.done = func(response *wire.Response) {
+		interimTimer.Stop()
 		h.env.Admission.Release(admission.Read, totalBytes)
 		done(response)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/node/eventloop"
 )
 
@@ -72,17 +73,37 @@ func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 	if !isReadOnly(call) && !n.cookie.admitCommand(w, r) {
 		return
 	}
+	w.Header().Set("Content-Type", "application/protobuf")
+	stopStatus := scheduleStatus(w)
 	result, err := eventloop.Call(r.Context(), n.loop, func(done func(*wire.MaintenanceResult)) {
 		n.fabric.Maintenance().Execute(call, done)
 	})
-	if err != nil {
+	if hasSentStatus := stopStatus(); err != nil && hasSentStatus {
+		panic(http.ErrAbortHandler)
+	} else if err != nil {
 		problem.Write(w, protocol.NewError(protocol.CodeUnavailable, "%v", err))
 		return
 	}
-	w.Header().Set("Content-Type", "application/protobuf")
 	output := n.gate.NewWorker(admission.Background).WrapWriter(w)
 	for _, part := range encodeResult(result) {
 		_, _ = output.Write(part) // The command reports an incomplete body.
+	}
+}
+
+// scheduleStatus sends the status 200 at the deadline of a request. A backup's read may wait longer for its
+// content, and the result of a call has its own error. The caller must not use w before stop.
+func scheduleStatus(w http.ResponseWriter) (stop func() (hasSentStatus bool)) {
+	sent := make(chan struct{})
+	timer := time.AfterFunc(timeouts.GatewayDeadline, func() {
+		_ = http.NewResponseController(w).Flush() // It fails only if the command has disconnected.
+		close(sent)
+	})
+	return func() bool {
+		if timer.Stop() {
+			return false
+		}
+		<-sent
+		return true
 	}
 }
 

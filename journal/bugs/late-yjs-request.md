@@ -24,3 +24,7 @@ it after a retryable answer was rejected:
 
 **Tests.** `TestStepsOfAYjsRequestShareOneDeadline` and `TestUpdateIsNotAppendedAfterItsClientHasLeft`.
 `TestYjsRequestOnALargeDocumentIsAnsweredWithinTheRequestTimeout` is expected to fail.
+
+## Outcome
+
+[One deadline](../decisions/one-deadline.md) has closed what was open here, and replaced the tests that were expected to fail.

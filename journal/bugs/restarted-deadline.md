@@ -36,3 +36,7 @@ A write whose router finds no quorum loses that time, and is refused like a smal
 
 `TestDeferredOpenKeepsItsDeadline`, `TestInterruptedTransferDoesNotRestartTheDeadline` and `TestRetriesOfAReadShareOneSlowTransfer`
 in `internal/harness/simulation`.
+
+## Outcome
+
+[One deadline](../decisions/one-deadline.md) has closed what was open here, and replaced the tests that were expected to fail.

@@ -13,3 +13,7 @@ Giving the retry the older snapshot would break I3: nothing shows that the reque
 **Cost.** Such a read misses the 5 s of I10, as every slow read did in the previous release. A refusal in time could not lead to a success.
 
 **Test.** `TestRetryOfASlowReadSucceedsAfterANewSnapshot` and `TestRetryOfASlowReadIsRefusedOnceNoChunkArrives`. `TestSlowReadOfAReplacedSnapshotIsAnsweredWithinTheRequestTimeout` is expected to fail.
+
+## Outcome
+
+[One deadline](../decisions/one-deadline.md) has closed what was open here, and replaced the tests that were expected to fail.

@@ -1,4 +1,4 @@
-# Behind nginx, a snapshot waits 150 s for a hung node (partly open)
+# Behind nginx, a snapshot waits 150 s for a hung node
 
 A model acting as an independent tester found this.
 
@@ -21,3 +21,7 @@ then made nginx refuse the whole site for 2.5 s, and took twice as long. That wa
 A fix needs a sign of progress from the node.
 
 **Test.** `sdk/typescript/test/load-balancer-faults.test.ts` covers a hung node, a slow upload and a slow node. Its "known issue" is expected to fail.
+
+## Outcome
+
+[One deadline](../decisions/one-deadline.md) has closed what was open here, and replaced the tests that were expected to fail.

@@ -300,6 +300,8 @@ type Request struct {
 	RequestId uint64 `protobuf:"fixed64,46,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The hash of the tenant whose share of each node the request uses, or 0. A node that ignores it limits nobody.
 	Tenant uint32 `protobuf:"fixed32,280,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Within a gateway: a read whose content is arriving at its deadline gets a response with is_interim, and continues.
+	AcceptsInterim bool `protobuf:"varint,480,opt,name=accepts_interim,json=acceptsInterim,proto3" json:"accepts_interim,omitempty"`
 	// For an operation that may create the document. It needs cluster version 5.
 	Residency *Residency `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
 	// Types that are valid to be assigned to Operation:
@@ -475,6 +477,13 @@ func (x *Request) GetTenant() uint32 {
 		return x.Tenant
 	}
 	return 0
+}
+
+func (x *Request) GetAcceptsInterim() bool {
+	if x != nil {
+		return x.AcceptsInterim
+	}
+	return false
 }
 
 func (x *Request) GetResidency() *Residency {
@@ -3404,7 +3413,9 @@ type Response struct {
 	Versions     []*Version   `protobuf:"bytes,341,rep,name=versions,proto3" json:"versions,omitempty"`
 	MoreVersions bool         `protobuf:"varint,342,opt,name=more_versions,json=moreVersions,proto3" json:"more_versions,omitempty"`
 	// Set if the request was slow at the responder.
-	Timing        *Timing `protobuf:"bytes,480,opt,name=timing,proto3" json:"timing,omitempty"`
+	Timing *Timing `protobuf:"bytes,480,opt,name=timing,proto3" json:"timing,omitempty"`
+	// For Request.accepts_interim: the read is confirmed, and its real response follows. No other field is set.
+	IsInterim     bool `protobuf:"varint,481,opt,name=is_interim,json=isInterim,proto3" json:"is_interim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3675,6 +3686,13 @@ func (x *Response) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
+}
+
+func (x *Response) GetIsInterim() bool {
+	if x != nil {
+		return x.IsInterim
+	}
+	return false
 }
 
 // Where a request has spent its time.
@@ -4587,7 +4605,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xe7\r\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\x91\x0e\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -4613,7 +4631,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bearly_id\x18- \x01(\x06R\aearlyId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18. \x01(\x06R\trequestId\x12\x17\n" +
-	"\x06tenant\x18\x98\x02 \x01(\aR\x06tenant\x128\n" +
+	"\x06tenant\x18\x98\x02 \x01(\aR\x06tenant\x12(\n" +
+	"\x0faccepts_interim\x18\xe0\x03 \x01(\bR\x0eacceptsInterim\x128\n" +
 	"\tresidency\x18\xf4\x03 \x01(\v2\x19.bivane.wire.v1.ResidencyR\tresidency\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +
@@ -4857,7 +4876,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xd6\v\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xf6\v\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -4903,7 +4922,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\fhistory_head\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryHeadR\vhistoryHead\x124\n" +
 	"\bversions\x18\xd5\x02 \x03(\v2\x17.bivane.wire.v1.VersionR\bversions\x12$\n" +
 	"\rmore_versions\x18\xd6\x02 \x01(\bR\fmoreVersions\x12/\n" +
-	"\x06timing\x18\xe0\x03 \x01(\v2\x16.bivane.wire.v1.TimingR\x06timing\"9\n" +
+	"\x06timing\x18\xe0\x03 \x01(\v2\x16.bivane.wire.v1.TimingR\x06timing\x12\x1e\n" +
+	"\n" +
+	"is_interim\x18\xe1\x03 \x01(\bR\tisInterim\"9\n" +
 	"\x06Timing\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\tR\x05route\x12\x19\n" +
 	"\bstage_ms\x18\x02 \x03(\rR\astageMs\"\xa0\x01\n" +

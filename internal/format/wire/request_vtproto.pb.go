@@ -42,6 +42,7 @@ func (m *Request) CloneVT() *Request {
 	r.EarlyId = m.EarlyId
 	r.RequestId = m.RequestId
 	r.Tenant = m.Tenant
+	r.AcceptsInterim = m.AcceptsInterim
 	r.Residency = m.Residency.CloneVT()
 	if rhs := m.RouteToken; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1114,6 +1115,7 @@ func (m *Response) CloneVT() *Response {
 	r.HistoryHead = m.HistoryHead.CloneVT()
 	r.MoreVersions = m.MoreVersions
 	r.Timing = m.Timing.CloneVT()
+	r.IsInterim = m.IsInterim
 	if rhs := m.Acks; rhs != nil {
 		tmpContainer := make([]*Ack, len(rhs))
 		for k, v := range rhs {
@@ -1447,6 +1449,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.AcceptsInterim {
+		i--
+		if m.AcceptsInterim {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Tenant != 0 {
 		i -= 4
@@ -4371,6 +4385,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsInterim {
+		i--
+		if m.IsInterim {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Timing != nil {
 		size, err := m.Timing.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5527,6 +5553,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Tenant != 0 {
 		n += 6
+	}
+	if m.AcceptsInterim {
+		n += 3
 	}
 	if m.Residency != nil {
 		l = m.Residency.SizeVT()
@@ -6782,6 +6811,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.Timing != nil {
 		l = m.Timing.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsInterim {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8173,6 +8205,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Request_ReadChanges{ReadChanges: v}
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsInterim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsInterim = bool(v != 0)
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)
@@ -14758,6 +14810,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 481:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInterim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInterim = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

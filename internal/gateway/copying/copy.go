@@ -4,6 +4,7 @@
 package copying
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
-	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/gateway/step"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -74,10 +75,8 @@ func CopyDocument(fabric service.Service, gate *capacity.Gate, request Request) 
 }
 
 func (c *copier) submitRequest(documentID string, request *wire.Request) (*wire.Response, *protocol.Error) {
-	responses := make(chan *wire.Response, 1)
-	c.service.Submit(documentID, request, func(response *wire.Response) { responses <- response })
-	response := <-responses
-	return response, problem.FromWire(response.Error)
+	// A copy outlasts its client, because an interrupted one leaves a document that serves nobody.
+	return step.Submit(context.Background(), c.service, documentID, request)
 }
 
 func (c *copier) readSource() *protocol.Error {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -14,7 +15,10 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/gateway/step"
 	"github.com/bivane/fabric/internal/gateway/upload"
+	"github.com/bivane/fabric/internal/host/timeouts"
+	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -27,8 +31,6 @@ const (
 	stallConfirmationDelay = 100 * time.Millisecond
 	// maxExcusedStallAtTimeout is the stall that fails a request at its timeout, even if the process has waited for the CPU.
 	maxExcusedStallAtTimeout = service.RequestTimeout - blockedLoopTimeout
-	// stallCheckAge follows the fabric's own timeouts, and leaves the rest of service.RequestTimeout to the answer.
-	stallCheckAge = service.RequestTimeout - replyMargin
 	// discardTimeout is how long the rest of a refused body is read.
 	discardTimeout = 2 * time.Second
 )
@@ -40,6 +42,7 @@ type call struct {
 	request     *http.Request
 	controller  *http.ResponseController
 	target      Target
+	grant       *auth.Grant
 	query       *query
 	isAbandoned func() bool
 	// receivedAt starts the timeout, which excludes the time that the body takes to arrive.
@@ -48,10 +51,10 @@ type call struct {
 	bodyMemory *capacity.Reservation
 	// bodyConsumed is set once the whole body has been read.
 	bodyConsumed bool
-	// deadline, unless it is nil, ends the wait for the owner before the fabric's own timeout.
-	deadline <-chan time.Time
 	// revocation is set once the call's token has been revoked.
 	revocation atomic.Pointer[protocol.Error]
+	// stream is nil until the call has sent the status of a page that it does not encode in advance.
+	stream *pageStream
 }
 
 // readBody returns the request body.
@@ -79,34 +82,54 @@ func (c *call) readBody(limit int, tooLarge *protocol.Error) (data []byte, failu
 	return data, cmp.Or(c.revocation.Load(), failure)
 }
 
-// submitRequest runs request at the document's owner.
-func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.Error) {
-	responses := make(chan *wire.Response, 1)
+// checkStart returns why the request must not start.
+func (c *call) checkStart() *protocol.Error {
 	if failure := c.checkEventLoop(); failure != nil {
-		return nil, failure
+		return failure
 	}
 	// The client may have repeated the request at another node, and taken a refusal there as final.
 	if c.isAbandoned() {
-		return nil, protocol.NewError(protocol.CodeUnavailable, "the client closed the connection before the request could start")
+		return protocol.NewError(protocol.CodeUnavailable, "the client closed the connection before the request could start")
 	}
-	request.HistoryId, request.ElapsedMs = c.target.HistoryID, uint32(time.Since(c.receivedAt).Milliseconds())
-	request.Tenant = uint32(c.target.Tenant)
-	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) { responses <- response })
-	timeouts := time.NewTimer(time.Until(c.receivedAt.Add(stallCheckAge)))
-	defer timeouts.Stop()
-	for {
-		select {
-		case response := <-responses:
-			return response, problem.FromWire(response.Error)
-		case <-c.deadline:
-			return nil, protocol.NewError(protocol.CodeUnavailable, "no owner answered in time")
-		case <-timeouts.C:
-			if failure := checkStallDuration(c.config.Gate.GetStallDurationExcusedUpTo(maxExcusedStallAtTimeout)); failure != nil {
-				return nil, failure
-			}
-			timeouts.Reset(blockedLoopTimeout)
+	return nil
+}
+
+// submitRequest runs request at the document's owner. It returns by the deadline, unless an interim response has started c.stream.
+func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.Error) {
+	if failure := c.checkStart(); failure != nil {
+		return nil, failure
+	}
+	responses, interims := make(chan *wire.Response, 1), make(chan struct{}, 1)
+	request.HistoryId, request.Tenant = c.target.HistoryID, uint32(c.target.Tenant)
+	request.SetElapsed(time.Since(c.receivedAt))
+	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) {
+		if !response.IsInterim {
+			responses <- response
+		} else if len(interims) == 0 {
+			interims <- struct{}{}
 		}
+	})
+	deadline := time.NewTimer(time.Until(c.receivedAt.Add(timeouts.GatewayDeadline)))
+	defer deadline.Stop()
+	select {
+	case response := <-responses:
+		return response, problem.FromWire(response.Error)
+	case <-interims:
+		return c.awaitTransfer(responses)
+	case <-deadline.C:
+		return nil, cmp.Or(c.checkStall(), protocol.NewError(protocol.CodeUnavailable, "the node has not finished the request in time"))
 	}
+}
+
+// submitStep runs a step of a job.
+func (h *Handler) submitStep(ctx context.Context, target Target, request *wire.Request) (*wire.Response, *protocol.Error) {
+	request.HistoryId, request.Tenant = target.HistoryID, uint32(target.Tenant)
+	return step.Submit(ctx, h.config.Service, target.DocumentID, request)
+}
+
+// checkStall returns the stall of the event loop that has made a request miss its deadline, or nil.
+func (c *call) checkStall() *protocol.Error {
+	return checkStallDuration(c.config.Gate.GetStallDurationExcusedUpTo(maxExcusedStallAtTimeout))
 }
 
 func (c *call) checkEventLoop() *protocol.Error {

@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -32,14 +33,14 @@ func TestRequestFailsAtItsTimeoutDuringAnExcusedStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startedAt := time.Now()
 		controller := newBlockedController()
-		time.AfterFunc(stallCheckAge-time.Millisecond, controller.ExcuseStall)
+		time.AfterFunc(timeouts.GatewayDeadline-time.Millisecond, controller.ExcuseStall)
 		handler := &Handler{config: Config{Service: blockedService{}, Gate: capacity.NewGate(controller)}}
 		c := &call{Handler: handler, isAbandoned: func() bool { return false }, receivedAt: startedAt}
 
 		_, failure := c.submitRequest(&wire.Request{})
 		require.Equal(t, protocol.CodeUnavailable, failure.Code)
-		require.Equal(t, stallCheckAge, time.Since(startedAt))
-		require.Less(t, stallCheckAge, service.RequestTimeout)
+		require.Equal(t, timeouts.GatewayDeadline, time.Since(startedAt))
+		require.Less(t, timeouts.GatewayDeadline, service.RequestTimeout)
 	})
 }
 
@@ -60,7 +61,7 @@ func TestTimeoutAfterALongPauseNamesThePauseAsAPossibleCause(t *testing.T) {
 		controller := newBlockedController()
 		handler := &Handler{config: Config{Service: blockedService{}, Gate: capacity.NewGate(controller)}}
 		c := &call{Handler: handler, isAbandoned: func() bool { return false }, receivedAt: time.Now()}
-		time.AfterFunc(stallCheckAge, controller.ExcuseStall)
+		time.AfterFunc(timeouts.GatewayDeadline, controller.ExcuseStall)
 
 		_, failure := c.submitRequest(&wire.Request{})
 		require.ErrorContains(t, failure, "or the process was not running")

@@ -37,23 +37,23 @@ func (s slowOwner) Submit(_ string, _ *wire.Request, reply func(*wire.Response))
 	time.AfterFunc(s.delay, func() { reply(&wire.Response{}) })
 }
 
-func writeSnapshot(checkDuration, ownerDelay time.Duration) (status int) {
-	handler := httpapi.New(httpapi.Config{
-		Service: slowOwner{delay: ownerDelay}, Yjs: slowCheck{duration: checkDuration},
-		Gate: capacitytest.NewLoop().Gate, CountError: func(*protocol.Error) {},
-	})
-	response := httptest.NewRecorder()
-	handler.ServeDocument(response, httptest.NewRequest(http.MethodPut, "/v1/docs/notes/snapshot?seq=1", strings.NewReader("x")), "notes/snapshot")
-	return response.Code
-}
-
-func TestCheckAndWriteOfASnapshotShareOneDeadline(t *testing.T) {
+func TestEachAttemptOfASlowSnapshotIsAnsweredWithinTheRequestTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, checkDuration := range []time.Duration{0, 3 * time.Second, 4400 * time.Millisecond} {
-			startedAt := time.Now()
-			require.Equal(t, http.StatusServiceUnavailable, writeSnapshot(checkDuration, time.Minute))
-			require.Less(t, time.Since(startedAt), service.RequestTimeout)
+		const ownerDelay = time.Minute
+		for _, checkDuration := range []time.Duration{0, 3 * time.Second, 4400 * time.Millisecond, 10 * time.Second} {
+			handler := httpapi.New(httpapi.Config{
+				Service: slowOwner{delay: ownerDelay}, Yjs: slowCheck{duration: checkDuration},
+				Gate: capacitytest.NewLoop().Gate, CountError: func(*protocol.Error) {},
+			})
+			firstStartedAt := time.Now()
+			for status := 0; status != http.StatusOK; {
+				response, startedAt := httptest.NewRecorder(), time.Now()
+				handler.ServeDocument(response, httptest.NewRequest(http.MethodPut, "/v1/docs/notes/snapshot?seq=1", strings.NewReader("x")), "notes/snapshot")
+				status = response.Code
+				require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, status)
+				require.Less(t, time.Since(startedAt), service.RequestTimeout)
+				require.LessOrEqual(t, time.Since(firstStartedAt), checkDuration+ownerDelay, "a repetition has started the work again")
+			}
 		}
-		require.Equal(t, http.StatusOK, writeSnapshot(10*time.Second, 900*time.Millisecond))
 	})
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"math"
 	"net/http"
@@ -10,37 +11,29 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/gateway/problem"
-	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
-// replyMargin lets the fabric's more specific error arrive before a deadline.
-const replyMargin = 200 * time.Millisecond
-
-var (
-	errEditTooLarge = protocol.NewError(protocol.CodeEditTooLarge,
-		"the edit exceeds the limit of %d bytes (4 MiB)", service.MaxEditBytes)
-	errSnapshotTooLarge = protocol.NewError(protocol.CodeDocumentTooLarge,
-		"the snapshot exceeds the document limit of %d bytes (128 MiB)", service.MaxDocumentBytes)
-)
+var errEditTooLarge = protocol.NewError(protocol.CodeEditTooLarge, "the edit exceeds the limit of %d bytes (4 MiB)", service.MaxEditBytes)
 
 func (c *call) createDocument() *protocol.Error {
 	response, failure := c.submitRequest(&wire.Request{Operation: &wire.Request_Create{Create: &wire.Create{}}})
 	if failure == nil {
-		c.writeCreated(response.Created)
+		return c.writeJobResult(newCreationResult(c.target.DocumentID, response.Created))
 	}
 	return failure
 }
 
-func (c *call) writeCreated(isNew bool) {
+func newCreationResult(documentID string, isNew bool) jobResult {
 	status := http.StatusOK
 	if isNew {
 		status = http.StatusCreated
 	}
-	writeJSON(c.response, status, createBody{ID: c.target.DocumentID, Created: isNew})
+	return jobResult{status: status, body: createBody{ID: documentID, Created: isNew}}
 }
 
 func (c *call) createWithGeneratedID() *protocol.Error {
@@ -109,19 +102,37 @@ func (c *call) appendEdit() *protocol.Error {
 	edits.Edits, edits.Subject, edits.IsBot = [][]byte{data}, c.target.Subject, c.target.IsBot
 	conflict := checkFirstEdit(edits)
 	edits.RequiresDocument = conflict != nil
-	response, failure := c.submitRequest(&wire.Request{Operation: &wire.Request_Append{Append: edits}})
+	request := &wire.Request{Operation: &wire.Request_Append{Append: edits}}
+	if len(data) <= capacity.MaxSmallInputBytes {
+		response, failure := c.submitRequest(request)
+		return c.writeJobResult(newAppendResult(response, failure, conflict))
+	}
+	return c.serveJob(jobSpec{
+		body: data,
+		run: func(ctx context.Context) jobResult {
+			// The fabric renews a fence count only until the request's deadline (I11).
+			request.SetElapsed(time.Since(c.receivedAt))
+			response, failure := c.submitStep(context.WithoutCancel(ctx), c.target, request)
+			return newAppendResult(response, failure, conflict)
+		},
+		// An attempt at another node may have succeeded since a refusal.
+		acceptJoined: func(result jobResult) (bool, *protocol.Error) { return result.failure == nil, nil },
+	})
+}
+
+// newAppendResult takes the result of checkFirstEdit as conflict.
+func newAppendResult(response *wire.Response, failure, conflict *protocol.Error) jobResult {
 	if failure.GetCode() == protocol.CodeNotFound {
 		failure = cmp.Or(conflict, failure)
 	}
 	if failure != nil {
-		return failure
+		return jobResult{failure: failure}
 	}
 	ack := response.Acks[0]
-	writeJSON(c.response, http.StatusOK, ackBody{
+	return newJobResult(ackBody{
 		Seq: ack.FirstSeq, Epoch: ack.Epoch, Owner: ack.Owner, StoredAt: ack.StoredAt, HistoryID: ack.HistoryId,
 		Hops: response.ForwardCount, LookupHops: response.LookupHops, Redirects: response.RedirectCount,
-	})
-	return nil
+	}, nil)
 }
 
 func (c *call) readDocument() *protocol.Error {
@@ -138,57 +149,17 @@ func (c *call) readDocument() *protocol.Error {
 		return failure
 	}
 	after := read.After
+	request.AcceptsInterim = true
 	response, failure := c.submitRequest(request)
 	if failure != nil {
 		return failure
 	}
 	body := pageBody{response.Page, after}
-	if pagememo.IsLarge(body.page) {
+	if pagememo.IsLarge(body.page) || c.stream != nil {
 		return c.writeLargePage(body)
 	}
 	c.writeSmallPage(body)
 	return nil
-}
-
-func (c *call) writeSnapshot() *protocol.Error {
-	query := c.query
-	seq, snapshotIndex, fence := query.getNumber("seq", 1), query.getNumber("snapshot_index", 0), query.getFence()
-	if seq == nil {
-		query.recordError("the parameter seq is required")
-	}
-	if query.failure != nil {
-		return query.failure
-	}
-	data, failure := c.readBody(service.MaxDocumentBytes, errSnapshotTooLarge)
-	if failure != nil {
-		return failure
-	}
-	snapshot := &wire.Snapshot{Seq: *seq, Data: data}
-	if snapshotIndex != nil {
-		snapshot.Base = &wire.SnapshotBase{Seq: *seq, SnapshotIndex: *snapshotIndex}
-	}
-	if failure = c.submitSnapshot(snapshot, fence); failure.GetCode() == protocol.CodeExpectedSeqMismatch {
-		return protocol.NewError(protocol.CodeUnavailable, "%s", failure.Message)
-	}
-	return failure
-}
-
-func (c *call) submitSnapshot(snapshot *wire.Snapshot, fence *protocol.Fence) (failure *protocol.Error) {
-	c.target.ReceivedAt = c.receivedAt
-	if failure = c.config.Yjs.PrepareSnapshot(c.request.Context(), &c.target, snapshot, fence); failure != nil {
-		return failure
-	}
-	// The check and the write share one timeout. A document whose check alone exceeds it must still get its snapshot, in one more second.
-	checkDuration := time.Since(c.receivedAt)
-	if checkDuration > routing.GetTimeout(0) {
-		checkDuration = routing.GetTimeout(0) - time.Second
-	}
-	c.receivedAt, c.deadline = time.Now(), time.After(routing.GetTimeout(len(snapshot.Data))-checkDuration+replyMargin)
-	_, failure = c.submitRequest(convert.ApplyFence(&wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}, fence))
-	if failure == nil {
-		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: snapshot.Seq})
-	}
-	return failure
 }
 
 func (c *call) locateDocument() *protocol.Error {

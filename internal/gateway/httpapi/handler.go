@@ -36,6 +36,7 @@ type Config struct {
 type Handler struct {
 	config                    Config
 	plainRuns, compressedRuns pagememo.Memo[[]byte]
+	jobs                      *jobTable
 }
 
 // endpoint writes its response, or returns an error without writing.
@@ -80,7 +81,7 @@ var endpoints = map[string]map[string]endpoint{
 }
 
 // New returns a Handler.
-func New(config Config) *Handler { return &Handler{config: config} }
+func New(config Config) *Handler { return &Handler{config: config, jobs: newJobTable()} }
 
 // ServeDocument serves a request whose escaped path is /v1/docs/ followed by path.
 func (h *Handler) ServeDocument(w http.ResponseWriter, r *http.Request, path string) {
@@ -112,6 +113,9 @@ func (h *Handler) serveCall(w http.ResponseWriter, r *http.Request, dispatch fun
 	defer func() { c.bodyMemory.Release() }()
 	if failure := dispatch(c); failure != nil {
 		h.config.CountError(failure)
+		if c.stream != nil {
+			panic(http.ErrAbortHandler) // The status has been sent, so only an incomplete body can report the failure.
+		}
 		c.writeError(failure)
 	}
 }
@@ -147,7 +151,7 @@ func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 		return failure
 	}
 	c.target.Subject, c.target.IsBot, c.target.MayAppend = grant.Subject(), grant.IsBot(), grant.Allows(c.target.DocumentID, auth.Write)
-	c.target.Tenant = grant.Tenant()
+	c.target.Tenant, c.grant = grant.Tenant(), grant
 	defer c.watchRevocation(grant, auth.Scope{ID: c.target.DocumentID, IsPrefix: selected.isForPrefix})()
 	if failure = c.parseInput(selected); failure != nil {
 		return failure

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"net/http"
 	"time"
@@ -96,9 +97,11 @@ func (c *call) createOrCopy() *protocol.Error {
 	if failure := cmp.Or(c.query.failure, protocol.ValidateDocumentID(sourceID), c.authorizeMore(sourceID, request.GetSourcePermission())); failure != nil {
 		return failure
 	}
-	isNew, failure := copying.CopyDocument(service.TenantService{Service: c.config.Service, Tenant: c.target.Tenant}, c.config.Gate, request)
-	if failure == nil {
-		c.writeCreated(isNew)
-	}
-	return failure
+	return c.serveJob(jobSpec{run: func(context.Context) jobResult {
+		isNew, failure := copying.CopyDocument(service.TenantService{Service: c.config.Service, Tenant: c.target.Tenant}, c.config.Gate, request)
+		if failure != nil {
+			return jobResult{failure: failure}
+		}
+		return newCreationResult(request.TargetID, isNew)
+	}})
 }

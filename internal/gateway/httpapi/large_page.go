@@ -3,12 +3,9 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
-	"io"
 	"net/http"
 	"runtime"
 	"strconv"
-
-	"github.com/klauspost/compress/gzip"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/capacity"
@@ -27,7 +24,7 @@ const (
 func (c *call) writeLargePage(body pageBody) *protocol.Error {
 	worker := c.config.Gate.NewWorker(admission.Read)
 	worker.Yield()
-	if pagememo.CountDataBytes(body.page) > maxSharedBytes {
+	if pagememo.CountDataBytes(body.page) > maxSharedBytes || c.stream != nil {
 		return c.streamPage(body, worker)
 	}
 	return c.writeSharedPage(body, worker)
@@ -45,15 +42,9 @@ func (c *call) streamPage(body pageBody, worker *capacity.Worker) *protocol.Erro
 	if hasStream, hasData := gate.ReserveOutput(streamBytes), gate.HoldCachedBuffers(buffers...); !hasStream || !hasData {
 		return capacity.ErrNoMemory
 	}
-	output := io.Writer(c.response)
-	if acceptsGzip(c.request) {
-		announceGzip(c.response)
-		compressor, _ := gzip.NewWriterLevel(c.response, compressionLevel) // The level is valid.
-		defer compressor.Close()
-		output = compressor
-	}
-	writeHeader(c.response, http.StatusOK)
-	body.writeJSON(worker.WrapWriter(output))
+	stream := c.openStream()
+	body.writeJSON(worker.WrapWriter(stream))
+	stream.finishBody()
 	return nil
 }
 

@@ -2,9 +2,9 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -53,8 +53,6 @@ type Target struct {
 	KeepsDeleted bool
 	// RequiresGCChoice refuses the import of a state with deleted content, because the request has no parameter gc.
 	RequiresGCChoice bool
-	// ReceivedAt starts the deadline of the request. The zero value means the time of the call.
-	ReceivedAt time.Time
 }
 
 // Compaction is the result of a compaction.
@@ -67,7 +65,7 @@ type Compaction struct {
 
 var yjsEndpoints = map[string]endpoint{
 	http.MethodGet:   {permission: auth.Read, serve: (*call).refusePlainGet},
-	http.MethodPost:  {permission: auth.Write, serve: (*call).compactYjsDocument, parameters: []string{"gc"}},
+	http.MethodPost:  {permission: auth.Write, serve: (*call).compactYjsDocument, parameters: []string{"gc", "min_seq"}},
 	http.MethodPatch: {permission: auth.Write, serve: (*call).storeYjsUpdate, parameters: []string{"gc"}, hasBody: true},
 }
 
@@ -87,11 +85,32 @@ func (c *call) refusePlainGet() *protocol.Error {
 	return protocol.NewError(protocol.CodeInvalidRequest, "this endpoint requires a WebSocket handshake")
 }
 
+// compactYjsDocument takes the result of an earlier attempt only if that has compacted every edit that preceded
+// the first attempt. Nothing tells a repetition from a new request, so without min_seq it must have compacted all edits.
 func (c *call) compactYjsDocument() *protocol.Error {
-	c.target.ReceivedAt = c.receivedAt
-	result, failure := c.config.Yjs.CompactDocument(c.request.Context(), c.target)
-	if failure == nil {
-		writeJSON(c.response, http.StatusOK, result)
+	minSeq := c.query.getNumber("min_seq", 0)
+	if c.query.failure != nil {
+		return c.query.failure
+	}
+	failure := c.serveJob(jobSpec{
+		run: func(ctx context.Context) jobResult { return newJobResult(c.config.Yjs.CompactDocument(ctx, c.target)) },
+		prepareJoin: func() *protocol.Error {
+			if minSeq != nil {
+				return nil
+			}
+			response, failure := c.submitRequest(&wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{Limit: new(uint32(0))}}})
+			if failure == nil {
+				minSeq = &response.Page.Seq
+			}
+			return failure
+		},
+		acceptJoined: func(result jobResult) (bool, *protocol.Error) {
+			return result.failure != nil || result.body.(Compaction).Seq >= *minSeq, nil
+		},
+	})
+	if failure.GetCode() == protocol.CodeInProgress && minSeq != nil {
+		failure.Seq = *minSeq
+		failure.Message += fmt.Sprintf(", with min_seq=%d if the document is being edited", *minSeq)
 	}
 	return failure
 }
@@ -101,10 +120,9 @@ func (c *call) storeYjsUpdate() *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	c.target.ReceivedAt, c.target.RequiresGCChoice = c.receivedAt, !c.query.values.Has("gc")
-	seq, failure := c.config.Yjs.StoreUpdate(c.request.Context(), c.target, data)
-	if failure == nil {
-		writeJSON(c.response, http.StatusOK, snapshotBody{Seq: seq})
-	}
-	return failure
+	c.target.RequiresGCChoice = !c.query.values.Has("gc")
+	return c.serveJob(jobSpec{body: data, run: func(ctx context.Context) jobResult {
+		seq, failure := c.config.Yjs.StoreUpdate(ctx, c.target, data)
+		return newJobResult(snapshotBody{Seq: seq}, failure)
+	}})
 }

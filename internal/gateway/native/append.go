@@ -44,7 +44,9 @@ func (c *connection) handleAppend(sessionID uint32, request *protocol.Append, si
 		edits.ElapsedMs = uint32(c.socket.GetInputWait().Milliseconds())
 		lastClientSeq := firstClientSeq + uint64(len(request.Edits)) - 1
 		s.echo.submittedClientSeq.Store(lastClientSeq)
+		notices := c.watchLargeAppend(sessionID, size)
 		s.handle.Append(edits, func(response *wire.Response) {
+			notices.stop()
 			c.socket.Release(size)
 			c.config.Gate.ReleaseEdit(size)
 			c.busy.awaitedCount.Add(-1)

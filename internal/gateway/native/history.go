@@ -47,11 +47,8 @@ func (c *connection) handleCopy(id uint32, request *protocol.Request) {
 		c.sendResponse(id, &protocol.Response{Error: failure})
 		return
 	}
-	c.startRequest(id, func(finish func()) {
-		go func() {
-			defer finish()
-			isNew, failure := copying.CopyDocument(service.TenantService{Service: c.config.Service, Tenant: grant.Tenant()}, c.config.Gate, copied)
-			c.sendResponse(id, &protocol.Response{Error: failure, Created: isNew})
-		}()
+	c.startJob(id, func() *protocol.Response {
+		isNew, failure := copying.CopyDocument(service.TenantService{Service: c.config.Service, Tenant: grant.Tenant()}, c.config.Gate, copied)
+		return &protocol.Response{Error: failure, Created: isNew}
 	})
 }

@@ -44,8 +44,30 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) {
 		return
 	}
 	converted.SetElapsed(c.socket.GetInputWait())
+	converted.AcceptsInterim = request.GetRead() != nil
 	c.startRequest(id, func(finish func()) {
-		c.config.Service.Submit(request.DocumentId, converted, func(response *wire.Response) { c.answerRequest(id, response, finish) })
+		var notices *progressNotices
+		c.config.Service.Submit(request.DocumentId, converted, func(response *wire.Response) {
+			if !response.IsInterim {
+				notices.stop()
+				c.answerRequest(id, response, finish)
+			} else if notices == nil {
+				notices = c.startProgressNotices(id, 0)
+			}
+		})
+	})
+}
+
+// startJob is startRequest for a Request with several steps. run blocks until it has the answer.
+func (c *connection) startJob(id uint32, run func() *protocol.Response) {
+	c.startRequest(id, func(finish func()) {
+		notices := c.startNoticesAtDeadline(id)
+		go func() {
+			defer finish()
+			response := run()
+			notices.stop()
+			c.sendResponse(id, response)
+		}()
 	})
 }
 

@@ -43,12 +43,9 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) {
 	case refusal != nil:
 		c.sendResponse(id, &protocol.Response{Error: refusal})
 	default:
-		c.startRequest(id, func(finish func()) {
-			go func() {
-				defer finish()
-				result, failure := c.config.Yjs.CompactDocument(context.Background(), target)
-				c.sendResponse(id, &protocol.Response{Error: failure, SnapshotBytes: uint64(result.SnapshotBytes)})
-			}()
+		c.startJob(id, func() *protocol.Response {
+			result, failure := c.config.Yjs.CompactDocument(context.Background(), target)
+			return &protocol.Response{Error: failure, SnapshotBytes: uint64(result.SnapshotBytes)}
 		})
 	}
 }
@@ -101,7 +98,7 @@ func (c *connection) startUpdate(announced *announcedUpload, update []byte) {
 		return
 	}
 	c.busy.awaitedCount.Add(1)
-	failure := c.config.Gate.AdmitEdit(len(update))
+	failure, notices := c.config.Gate.AdmitEdit(len(update)), c.startNoticesAtDeadline(announced.id)
 	go func() {
 		defer c.credits.release(len(update))
 		defer c.busy.awaitedCount.Add(-1)
@@ -110,6 +107,7 @@ func (c *connection) startUpdate(announced *announcedUpload, update []byte) {
 			defer c.config.Gate.ReleaseEdit(len(update))
 			seq, failure = c.config.Yjs.StoreUpdate(context.Background(), announced.target, update)
 		}
+		notices.stop()
 		c.sendResponse(announced.id, &protocol.Response{Error: failure, Seq: &seq})
 	}()
 }

@@ -100,7 +100,8 @@ func Write(w http.ResponseWriter, failure *protocol.Error) {
 		Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: failure.Message, Code: failure.Code,
 		Retryable: failure.Retryable, RetryAfterMs: failure.RetryAfterMs, NextClientSeq: failure.NextClientSeq,
 	}
-	if failure.Code == protocol.CodeExpectedSeqMismatch || failure.Code == protocol.CodeSnapshotBeyondEnd {
+	if failure.Code == protocol.CodeExpectedSeqMismatch || failure.Code == protocol.CodeSnapshotBeyondEnd ||
+		failure.Code == protocol.CodeInProgress && failure.Seq > 0 {
 		body.Seq = &failure.Seq
 	}
 	header := w.Header()

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -88,30 +89,39 @@ func TestRetriesOfAReadShareOneSlowTransfer(t *testing.T) {
 	require.Less(t, s.getNode("A").SentBytes-sentBytes, largeSnapshotBytes*3/2)
 }
 
-// startReadOfReplacedSnapshot repeats a refused read after a new snapshot. Its result is nil until the answer.
-func (s *script) startReadOfReplacedSnapshot() (getResponse func() *wire.Response) {
-	require.True(s.t, s.requireReadAnswer("X", func() {}).Error.IsRetryable())
-	s.largeSnapshotSeqs = append(s.largeSnapshotSeqs, s.group.Seq())
-	s.writeSnapshot(s.getNode("A"), s.group.Seq())
-	s.runFor(40 * time.Second)
+func newInterimRead() *wire.Request {
+	return &wire.Request{AcceptsInterim: true, Operation: &wire.Request_Read{Read: &wire.Read{}}}
+}
+
+// startSlowRead requires an interim response within the time of I10. Its result is nil until the answer.
+func (s *script) startSlowRead() (getResponse func() *wire.Response) {
 	var response *wire.Response
-	request := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}}
-	testbed.ConnectTo(s.getNode("X")).Submit(s.id, request, func(answer *wire.Response) { response = answer })
+	hasInterim := false
+	testbed.ConnectTo(s.getNode("X")).Submit(s.id, newInterimRead(), func(answer *wire.Response) {
+		require.Nil(s.t, response, "a response follows the answer")
+		if hasInterim = true; !answer.IsInterim {
+			response = answer
+		}
+	})
+	require.True(s.t, s.RunUntil(service.RequestTimeout, func() bool { return hasInterim }))
+	require.Nil(s.t, response)
 	return func() *wire.Response { return response }
 }
 
-func TestRetryOfASlowReadSucceedsAfterANewSnapshot(t *testing.T) {
+func TestSlowReadSucceedsAlthoughItsSnapshotIsReplaced(t *testing.T) {
 	s := newScriptWithSlowTransfer(t)
-	getResponse := s.startReadOfReplacedSnapshot()
+	getResponse := s.startSlowRead()
+	s.writeSnapshot(s.getNode("A"), s.group.Seq())
 	require.True(t, s.RunUntil(time.Minute, func() bool { return getResponse() != nil }))
 	require.Nil(t, getResponse().Error, "with a snapshot before each retry, no retry would ever succeed")
-	require.Equal(t, s.group.Seq(), getResponse().Page.Snapshot.Seq)
+	require.EqualValues(t, 1, getResponse().Page.Snapshot.Seq)
+	require.Equal(t, s.group.Seq(), s.getReplica("A").StateMachine().(interface{ SnapshotSeq() uint64 }).SnapshotSeq())
 }
 
-func TestRetryOfASlowReadIsRefusedOnceNoChunkArrives(t *testing.T) {
+func TestSlowReadIsRefusedOnceNoChunkArrives(t *testing.T) {
 	s := newScriptWithSlowTransfer(t)
-	getResponse := s.startReadOfReplacedSnapshot()
-	s.runFor(7 * time.Second)
+	getResponse := s.startSlowRead()
+	s.runFor(2 * time.Second)
 	require.Nil(t, getResponse())
 	s.injected.addActiveFault(pauseFault.inject(s.injected, s.getNodes("ABC")))
 	// The chunks in flight arrive within a second.
@@ -185,27 +195,21 @@ func TestLargeWriteIsAnsweredWithinTheRequestTimeout(t *testing.T) {
 	}
 }
 
-func TestLargeWriteOnASlowLinkIsAnsweredWithinTheRequestTimeout(t *testing.T) {
+// The gateway reports the progress of such a write.
+func TestLargeWriteOnASlowLinkFinishesAfterTheDeadline(t *testing.T) {
 	s := newScript(t, func(config *clusterConfig) { config.world.BytesPerSecond = 5 << 19 })
 	getResponse := s.startLargeWrite("X")
 	hasAnswer := func() bool { return getResponse() != nil }
-	var symptom error
-	if !s.RunUntil(service.RequestTimeout, hasAnswer) {
-		symptom = fmt.Errorf("a snapshot of 8 MiB has no answer after %v", service.RequestTimeout)
-	}
+	require.False(t, s.RunUntil(service.RequestTimeout, hasAnswer))
 	require.True(t, s.RunUntil(service.RequestTimeout, hasAnswer))
-	require.Nil(t, getResponse().Error, "the write must be able to finish")
-	knownbug.ExpectFailure(t, symptom)
+	require.Nil(t, getResponse().Error)
 }
 
-func TestSlowReadOfAReplacedSnapshotIsAnsweredWithinTheRequestTimeout(t *testing.T) {
+func TestSlowReadThatAcceptsAnInterimResponseIsRefusedWithoutProgress(t *testing.T) {
 	s := newScriptWithSlowTransfer(t)
-	getResponse := s.startReadOfReplacedSnapshot()
-	hasAnswer := func() bool { return getResponse() != nil }
-	var symptom error
-	if !s.RunUntil(service.RequestTimeout, hasAnswer) {
-		symptom = fmt.Errorf("the read has no answer after %v", service.RequestTimeout)
-	}
-	require.True(t, s.RunUntil(time.Minute, hasAnswer))
-	knownbug.ExpectFailure(t, symptom)
+	var first *wire.Response
+	testbed.ConnectTo(s.getNode("X")).Submit(s.id, newInterimRead(), func(answer *wire.Response) { first = cmp.Or(first, answer) })
+	s.AfterFunc(2*time.Second, func() { s.injected.addActiveFault(pauseFault.inject(s.injected, s.getNodes("ABC"))) })
+	require.True(t, s.RunUntil(service.RequestTimeout, func() bool { return first != nil }))
+	require.True(t, first.Error.IsRetryable())
 }

@@ -20,6 +20,13 @@ const (
 // late timer and to the delivery of that error.
 const RequestDeadline = Request - 500*time.Millisecond
 
+// GatewayDeadline is the age at which a client gets its first byte, whatever the event loop does. It follows
+// RequestDeadline, because the fabric's own error names the cause.
+const GatewayDeadline = Request - 250*time.Millisecond
+
+// ProgressNotice separates the signs of progress that a client gets from then on.
+const ProgressNotice = Request / 2
+
 // The detection of a silent peer.
 const (
 	// Acknowledgement is how long a node may hold back the acknowledgement of an awaited frame.

@@ -27,8 +27,6 @@ type document struct {
 	usedAt      time.Duration
 	// receivedAt is when a transfer last received content, or 0.
 	receivedAt time.Duration
-	// refusal is nil until a read has timed out during a transfer.
-	refusal *refusal
 	// isEligible is set once a confirmation has shown that this node satisfies the document's residency.
 	isEligible bool
 	// discardTimer is nil unless a foreign document has been released.

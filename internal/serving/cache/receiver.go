@@ -165,3 +165,17 @@ func (r *receiver) close() {
 	}
 	r.waiting = nil
 }
+
+// IsReceiving reports whether another node has sent content of key within maxSilence. That includes the chunks
+// behind which a queued transfer waits.
+func (c *Cache) IsReceiving(key string, maxSilence time.Duration) bool {
+	d := c.documents[key]
+	if d == nil {
+		return false
+	}
+	progressAt := d.receivedAt
+	for _, t := range d.transfers {
+		progressAt = max(progressAt, t.getProgressTime())
+	}
+	return progressAt != 0 && c.env.Clock.Now()-progressAt < maxSilence
+}

@@ -27,8 +27,8 @@ const (
 
 // Service gives access to every document of the cluster.
 type Service interface {
-	// Submit runs the operation of request at the document's owner, and calls done exactly once.
-	// It takes ownership of request. Every read is linearizable.
+	// Submit runs the operation of request at the document's owner, and calls done exactly once, apart from
+	// the interim responses that request accepts. It takes ownership of request. Every read is linearizable.
 	Submit(documentID string, request *wire.Request, done func(*wire.Response))
 	// Open subscribes listener to a document.
 	Open(options OpenOptions, listener Listener) Session

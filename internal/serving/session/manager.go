@@ -105,7 +105,9 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 	}
 	respond := func(response *wire.Response, _ *link.Peer) {
 		response.Error = checkHistory(request.HistoryId, response)
-		m.slowLog.RecordResponse(logged, response)
+		if !response.IsInterim {
+			m.slowLog.RecordResponse(logged, response)
+		}
 		done(response)
 	}
 	if request.GetRead() == nil {

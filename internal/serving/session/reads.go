@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -14,12 +16,16 @@ import (
 // then the submission report a timeout first, because they know its cause.
 const readTimeout = timeouts.RequestDeadline + 2*routerMargin
 
+// progressInterval is the silence up to which a transfer counts as running at readTimeout, and separates the later checks.
+const progressInterval = time.Second
+
 func newReadTimeout() *wire.Error {
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document has not reached this site yet")
 }
 
-// readWithDeadline calls done once, by readTimeout. A transfer that takes longer continues until its idle timeout, and the client's retry joins it.
-// If new snapshots prevent that, the read waits for as long as chunks arrive.
+// readWithDeadline calls done by readTimeout. If the request accepts that and content is arriving, the response is an interim
+// one, and the read continues while chunks arrive. A retry could not replace that, because it needs the newest snapshot.
+// After a refusal the transfer continues until its idle timeout, and the client's retry joins it.
 func (m *Manager) readWithDeadline(key string, request *wire.Request, done func(*wire.Response)) {
 	isAnswered := false
 	answer := func(response *wire.Response) {
@@ -30,13 +36,16 @@ func (m *Manager) readWithDeadline(key string, request *wire.Request, done func(
 	}
 	var timer *host.Timer
 	var demand *cache.Demand
+	maxSilence := progressInterval
 	timer = m.env.Clock.AfterFunc(max(0, readTimeout-request.GetElapsed()), func() {
-		if extension := m.cache.ExtendRead(key, readTimeout); extension > 0 {
-			timer.Reset(extension)
-		} else {
+		if !request.AcceptsInterim || !m.cache.IsReceiving(key, maxSilence) {
 			demand.Cancel()
 			answer(&wire.Response{Error: newReadTimeout()})
+			return
 		}
+		timer.Reset(progressInterval)
+		maxSilence = timeouts.RequestDeadline
+		done(&wire.Response{IsInterim: true})
 	})
 	demand = m.cache.Read(key, request, m.chooseUpstream(key, wire.Tier_TIER_GATEWAY), cache.LargePage, func(response *wire.Response) {
 		timer.Stop()

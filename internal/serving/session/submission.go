@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/routing"
 	"github.com/bivane/fabric/internal/serving/timing"
@@ -101,6 +102,11 @@ func (s submission) handleResponse(response *wire.Response, responder *link.Peer
 		cacheNumber(s.manager.fenceCounts, s.getFenceID(), response.FenceCount)
 	}
 	if isFenced && !s.request.IsFencedByClient {
+		if s.manager.env.Clock.Now() >= s.receivedAt+timeouts.RequestDeadline {
+			// A large request is still running, but its client may have had a retryable answer, and another attempt the final one.
+			s.done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request timed out: %s", failure.Message), nil)
+			return
+		}
 		next := s.copyRequest()
 		next.FenceCount, s.isRetry = response.FenceCount, true
 		// An abandoned snapshot or move that has raised the count is still valid under it.

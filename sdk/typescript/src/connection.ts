@@ -241,6 +241,7 @@ export class Connection {
     }
     if (message.opened ?? message.response) this.throttle.recordAnswer(message.id);
     if (message.appendResult) this.transfer.recordAppendResult();
+    if (message.inProgress) return this.transfer.recordProgress();
     if (message.pong) return this.handlePong(message.pong);
     const error =
       message.appendResult?.error ?? message.response?.error ?? message.stalled ?? message.closed;

@@ -31,8 +31,13 @@ class RequestTimeout extends AbortController {
     super();
   }
 
-  handleFailedAttempt(): void {
-    if (this.isOverdue) this.abort();
+  /** A node that is still working on the request has made progress, so the timeout starts again. */
+  handleFailedAttempt(error: unknown): void {
+    if (hasErrorCode(error, "in_progress")) {
+      this.stop();
+      this.isOverdue = false;
+      this.timer = setTimeout(() => this.expire(), REQUEST_TIMEOUT_MS);
+    } else if (this.isOverdue) this.abort();
   }
 
   stop(): void {
@@ -77,7 +82,7 @@ async function runAttempts<T>(
       if (isTransientError(error)) lastError = error;
       else if (signal.aborted) break;
       else throw lastError && error instanceof BivaneError ? markOutcomeUnknown(error) : error;
-      timeout.handleFailedAttempt();
+      timeout.handleFailedAttempt(error);
     }
   }
   options.signal?.throwIfAborted();

@@ -8,7 +8,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
-import { beforeEach, describe, expect, onTestFinished, test } from "vitest";
+import { describe, expect, onTestFinished, test } from "vitest";
 import { startNginx } from "../../../web/testing/nginx.ts";
 
 const DOCUMENT_PATH = "/v1/docs/a%2F%2F..%2Fb";
@@ -119,19 +119,13 @@ test.each([SNAPSHOT_PATH, RETRY_PATH])("%s waits for a slow node", async (path) 
   expect(await site.sendRequest("PUT", path, "snapshot")).toBe(200);
 });
 
-describe("known issue", () => {
-  let statuses: (number | string | undefined)[];
+test("a snapshot and a compaction time out at a hung node", async () => {
   const sendToHungNode = async (method: string, path: string, body: string) =>
     (await startSite("hang")).sendRequest(method, path, body);
-  beforeEach(async () => {
-    statuses = await Promise.all([
-      sendToHungNode("PUT", SNAPSHOT_PATH, "snapshot"),
-      sendToHungNode("PUT", RETRY_PATH, "snapshot"),
-      sendToHungNode("POST", "/yjs/notes?gc=true", ""),
-    ]);
-    for (const status of statuses) expect(["AbortError", 504]).toContain(status);
-  });
-  test.fails("a snapshot and a compaction time out at a hung node", () => {
-    expect(statuses).toEqual([504, 504, 504]);
-  });
+  const statuses = await Promise.all([
+    sendToHungNode("PUT", SNAPSHOT_PATH, "snapshot"),
+    sendToHungNode("PUT", RETRY_PATH, "snapshot"),
+    sendToHungNode("POST", "/yjs/notes?gc=true", ""),
+  ]);
+  expect(statuses).toEqual([504, 504, 504]);
 });

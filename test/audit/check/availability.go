@@ -14,7 +14,7 @@ const probeDelay = time.Second
 // expectedStatuses has the documented errors that the audit's requests can cause.
 var expectedStatuses = map[string]int{
 	"unavailable": 503, "site_isolated": 503, "shutting_down": 503, "recovery_blocked": 503,
-	"not_initialized": 503, "upload_timeout": 503, "overloaded": 429, "disk_full": 507,
+	"not_initialized": 503, "upload_timeout": 503, "in_progress": 503, "overloaded": 429, "disk_full": 507,
 	"not_found": 404, "deleted": 410, "client_seq_gap": 409, "client_seq_reused": 409, "already_applied": 409,
 	"expected_seq_mismatch": 409, "snapshot_beyond_end": 409, "move_refused": 409, "history_changed": 409,
 	"client_id_taken": 403,

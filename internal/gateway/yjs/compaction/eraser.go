@@ -19,6 +19,8 @@ const (
 	maxCleanVersions = 1 << 14
 	// slowMergeLifetime covers the delay before a refused reader retries, which then needs only the edits since.
 	slowMergeLifetime = 30 * time.Second
+	// maxCheckDuration exceeds the merge of any document.
+	maxCheckDuration = 5 * time.Minute
 )
 
 // eraser keeps from the readers of stored edits the Yjs content that was deleted before the last period without an editor.
@@ -60,7 +62,11 @@ func (e *eraser) Submit(documentID string, request *wire.Request, done func(*wir
 	}
 	deadline := time.Now().Add(timeouts.RequestDeadline - request.GetElapsed())
 	e.Service.Submit(documentID, request, func(response *wire.Response) {
-		if response.Error != nil || !e.needsCheck(documentID, nil, response.Page) {
+		if response.IsInterim {
+			// The reader has its first byte, and a refusal would waste the transfer.
+			deadline = time.Now().Add(maxCheckDuration)
+		}
+		if response.Error != nil || response.IsInterim || !e.needsCheck(documentID, nil, response.Page) {
 			done(response)
 			return
 		}

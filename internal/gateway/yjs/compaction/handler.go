@@ -17,7 +17,8 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
-	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/gateway/step"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -27,8 +28,6 @@ const (
 	LargeInputBytes = 64 << 10
 	maxLargeInputs  = 2
 )
-
-var errCancelled = protocol.NewError(protocol.CodeUnavailable, "the request was cancelled")
 
 // Config holds the dependencies of a Handler. All are goroutine-safe.
 type Config struct {
@@ -107,35 +106,27 @@ func (h *Handler) AdmitInput(byteCount int) (release func()) {
 	return release
 }
 
-// admitRequestInput is AdmitInput within the shared deadline of ctx.
+// admitRequestInput is AdmitInput until the end of ctx.
 func (h *Handler) admitRequestInput(ctx context.Context, byteCount int) (release func(), failure *protocol.Error) {
 	if byteCount <= LargeInputBytes {
 		return func() {}, nil
 	}
-	ctx, cancel := limitWait(ctx)
-	defer cancel()
 	select {
 	case h.largeInputs <- struct{}{}:
 		return func() { <-h.largeInputs }, nil
 	case <-ctx.Done():
-		return nil, errDeadlineExceeded
+		return nil, step.ErrCancelled
 	}
 }
 
+type tenantKey struct{}
+
+// attachTenant makes the steps of ctx use the share of the tenant of target.
+func attachTenant(ctx context.Context, target httpapi.Target) context.Context {
+	return context.WithValue(ctx, tenantKey{}, uint32(target.Tenant))
+}
+
 func (h *Handler) submitRequest(ctx context.Context, documentID string, request *wire.Request) (*wire.Response, *protocol.Error) {
-	if failure := applyDeadline(ctx, request); failure != nil {
-		return nil, failure
-	}
-	if deadline := getDeadline(ctx); deadline != nil {
-		defer func(submittedAt time.Time) { deadline.submittedDuration += time.Since(submittedAt) }(time.Now())
-	}
-	responses := make(chan *wire.Response, 1)
 	request.Tenant, _ = ctx.Value(tenantKey{}).(uint32)
-	h.config.Service.Submit(documentID, request, func(response *wire.Response) { responses <- response })
-	select {
-	case response := <-responses:
-		return response, problem.FromWire(response.Error)
-	case <-ctx.Done():
-		return nil, errCancelled
-	}
+	return step.Submit(ctx, h.config.Service, documentID, request)
 }

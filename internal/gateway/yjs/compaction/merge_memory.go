@@ -83,10 +83,8 @@ func (m *mergeMemory) updateShare(sizeBytes int, isAllocated bool) (isGranted bo
 	return m.grantedBytes == sizeBytes
 }
 
-// waitForShare waits up to service.RequestTimeout, within the shared deadline of ctx. Release must follow an error.
+// waitForShare waits up to service.RequestTimeout. Release must follow an error.
 func (m *mergeMemory) waitForShare(ctx context.Context) *protocol.Error {
-	ctx, cancel := limitWait(ctx)
-	defer cancel()
 	ctx, endWait := m.beginWait(ctx, false)
 	defer endWait()
 	select {
@@ -129,14 +127,14 @@ func (m *mergeMemory) reserveDocument(ctx context.Context, cost yjs.Cost) *proto
 	return m.resizeReservation(ctx, m.inputBytes+cost.GetPeakBytes())
 }
 
-// resizeReservation is resizeBeforeDeadline. Meanwhile, younger requests cannot keep taking the memory that the oldest one needs.
+// resizeReservation is WaitToResize. Meanwhile, younger requests cannot keep taking the memory that the oldest one needs.
 func (m *mergeMemory) resizeReservation(ctx context.Context, sizeBytes int) *protocol.Error {
 	if m.TryResize(sizeBytes) == nil {
 		return nil
 	}
 	ctx, endWait := m.beginWait(ctx, true)
 	defer endWait()
-	return resizeBeforeDeadline(ctx, m.Reservation, sizeBytes)
+	return m.WaitToResize(ctx, sizeBytes)
 }
 
 // beginWait returns a context that ends if the oldest request needs the memory of this one.

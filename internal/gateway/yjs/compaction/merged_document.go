@@ -143,9 +143,6 @@ func (h *Handler) readPage(ctx context.Context, options loadOptions, loaded *loa
 			page = response.Page
 		}
 		dataBytes := pagememo.CountDataBytes(page)
-		if loaded.StoredBytes+dataBytes > maxDeadlineBytes {
-			disableDeadline(ctx)
-		}
 		if options.memory.requestShare(loaded.Content.MemoryBytes() + decodedSizeFactor*dataBytes) {
 			return page, nil
 		}
@@ -193,10 +190,6 @@ func (h *Handler) loadDocument(ctx context.Context, options loadOptions) (*loade
 			loaded.format = formatOpaque
 		}
 		options.memory.recordShare(loaded.Content.MemoryBytes())
-		// The number of round trips is unknown once a page without a limit has ended below lastSeq.
-		if loaded.StoredBytes > maxDeadlineBytes || read.Limit == nil && loaded.Seq < loaded.lastSeq {
-			disableDeadline(ctx)
-		}
 		if failure := options.memory.reserveDocument(ctx, loaded.Content.GetCost()); failure != nil {
 			return nil, failure
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/step"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -61,7 +62,7 @@ func (m *merger) useDocument(ctx context.Context, documentID string, head *wire.
 	merged := m.acquireDocument(getMergeKey(documentID, head))
 	defer m.releaseDocument(merged)
 	if merged.lock.Acquire(ctx, 1) != nil {
-		return errCancelled
+		return step.ErrCancelled
 	}
 	defer merged.lock.Release(1)
 	if merged.failure == nil && (merged.loaded == nil || merged.loaded.Seq < head.Seq) {

@@ -23,7 +23,7 @@ func GetAppendFlags(keepsDeleted bool) uint32 {
 
 // StoreUpdate implements httpapi.Yjs.
 func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data []byte) (seq uint64, failure *protocol.Error) {
-	ctx = attachDeadline(ctx, target, len(data))
+	ctx = attachTenant(ctx, target)
 	memory := h.newMergeMemory()
 	defer memory.Release()
 	if failure := h.reserveInput(ctx, memory, data); failure != nil {
@@ -158,10 +158,6 @@ func (d *MergedDocument) checkDependencies(target httpapi.Target, update *yjs.Up
 
 // submitAppend stores the result of PlanAppend.
 func (h *Handler) submitAppend(ctx context.Context, target httpapi.Target, loaded *loadedDocument, request *wire.Append) (seq uint64, failure *protocol.Error) {
-	// A client that has closed its connection may have repeated the request, and taken a refusal as final (I11).
-	if ctx.Err() != nil {
-		return 0, errCancelled
-	}
 	request.ClientId, request.FirstClientSeq, request.IsAnonymous = cmp.Or(target.ClientID, service.MakeRequestClientID(rand.Text())), 1, true
 	request.Subject, request.IsBot = target.Subject, target.IsBot
 	response, failure := h.submitRequest(ctx, target.DocumentID,

@@ -11,7 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
-	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/gateway/step"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -230,14 +230,5 @@ func (r *release) parkHeld(ctx context.Context, entry *Entry) *protocol.Error {
 }
 
 func (r *release) submitRequest(ctx context.Context, request *wire.Request) (*wire.Response, *protocol.Error) {
-	responses := make(chan *wire.Response, 1)
-	if ctx.Err() == nil {
-		r.fabric.Service.Submit(r.documentID, request, func(response *wire.Response) { responses <- response })
-	}
-	select {
-	case response := <-responses:
-		return response, problem.FromWire(response.Error)
-	case <-ctx.Done():
-		return nil, protocol.NewError(protocol.CodeShuttingDown, "the node is shutting down")
-	}
+	return step.Submit(ctx, r.fabric.Service, r.documentID, request)
 }

@@ -127,6 +127,7 @@ export interface ServerMessage {
    */
   avoidSiteMs?: number | undefined;
   standbyWarning?: StandbyWarning | undefined;
+  inProgress?: InProgress | undefined;
   broadcast?: Broadcast | undefined;
 }
 
@@ -781,6 +782,13 @@ export interface Pong {
 }
 
 /**
+ * The Request with this ID, or a large Append of this session, needs more than 5 s and is still running.
+ * It is repeated every 2.5 s until the answer.
+ */
+export interface InProgress {
+}
+
+/**
  * Busy says that the node works, but that its answers are slow. A busy node sends it on each connection
  * that awaits an answer, and repeats it before it expires. A node that has stopped or hangs sends none.
  *
@@ -1117,6 +1125,7 @@ function createBaseServerMessage(): ServerMessage {
     busy: undefined,
     avoidSiteMs: undefined,
     standbyWarning: undefined,
+    inProgress: undefined,
     broadcast: undefined,
   };
 }
@@ -1173,6 +1182,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
     }
     if (message.standbyWarning !== undefined) {
       writer.uint32(2560).int32(message.standbyWarning);
+    }
+    if (message.inProgress !== undefined) {
+      InProgress.encode(message.inProgress, writer.uint32(3842).fork()).join();
     }
     if (message.broadcast !== undefined) {
       Broadcast.encode(message.broadcast, writer.uint32(4322).fork()).join();
@@ -1327,6 +1339,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             }
 
             message.standbyWarning = reader.int32() as any;
+            continue;
+          }
+          case 480: {
+            if (tag !== 3842) {
+              break;
+            }
+
+            message.inProgress = InProgress.decode(reader, reader.uint32());
             continue;
           }
           case 540: {
@@ -5067,6 +5087,41 @@ export const Pong: MessageFns<Pong> = {
             message.keepaliveMs = reader.uint32();
             continue;
           }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseInProgress(): InProgress {
+  return {};
+}
+
+export const InProgress: MessageFns<InProgress> = {
+  encode(_: InProgress, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): InProgress {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseInProgress();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;

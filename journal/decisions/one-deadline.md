@@ -1,0 +1,35 @@
+# One deadline, at the gateway
+
+**Problem.** I10 promises a first byte or a refusal within 5 s. Each kind of long work had its own exception, because a refusal would have wasted the work for ever:
+[large writes](../bugs/restarted-deadline.md), [reads of a replaced snapshot](../bugs/slow-read-never-succeeds.md) and [Yjs requests](../bugs/late-yjs-request.md). Since a healthy node could be
+silent for minutes, [nginx](../bugs/snapshot-waits-for-hung-node.md) could not time out a hung one.
+
+**Decision.** The work no longer knows the client's deadline. Each step has its own, and only the client's protocol keeps the 5 s:
+
+| protocol | at the deadline |
+|---|---|
+| WebSocket | `InProgress`, repeated. Nothing is sent again, and earlier libraries ignore the message |
+| HTTP read | Status 200 and whitespace, but only if the fabric says that the read is confirmed and content is arriving |
+| HTTP write | `in_progress`. The write continues as a job, whose result the repetition takes |
+
+That deleted the compaction's shared deadline with its three ways of being disabled, the cache's memory of refusals (`ExtendRead`), and the snapshot endpoint's own arithmetic.
+
+| option | why not |
+|---|---|
+| Status 102 or 103 | Common clients take it for the final status |
+| Status 200 for a write, with the error in the body | A client that checks only the status would take a failure for an ack |
+| A job for a read | Nothing shows that a request is a repetition, so it could get a page from before a write that it has seen (I3) |
+| A job that writes only while a request waits for it | It holds its memory meanwhile, which can keep the repetition's upload from being admitted |
+| Joining large writes in the router | It covers neither the checks before a write nor the steps of a Yjs request |
+
+**What makes a joined result safe.**
+
+- A job answers one request, so two clients with equal anonymous appends get two edits.
+- The refusal of an append is never taken, because an attempt at another node may have succeeded since. Such a request starts again.
+- A fenced snapshot raises the fence count before it takes a result, which excludes the attempts that were sent in between.
+- A compaction is taken only if it has reached the document's seq at the repetition, or `min_seq`. Otherwise a new request could be told that a later deletion is erased.
+- After the deadline, a large append no longer gets a newer fence count.
+
+**Costs.** A plain HTTP client must now repeat a write that takes over 5 s, and sends its body again each time. Behind round robin, each node that an attempt reaches
+runs the write until one returns a result. A plain client that compacts a large document while it is edited needs `min_seq`. A read that fails after its first byte ends in an
+incomplete body instead of an error code. An attempt of a `PATCH` could always take effect after the refusal of a later one, and now can do so for as long as its job runs.
