@@ -52,6 +52,14 @@ func (d *Directory) IsRegistrationStalled(key string) bool {
 	return !location.IsShardKey(key) && queue != nil && d.env.Clock.Now()-queue.progressAt >= registrationStallTimeout
 }
 
+// CountUnpublished returns the number of owned documents whose records wait for their home shards.
+func (d *Directory) CountUnpublished() int { return len(d.isQueued) }
+
+// PublishRecords sends updates, whose records are committed and have one home shard, to that shard.
+func (d *Directory) PublishRecords(updates []*wire.KeyedRecord, done func(isCommitted bool)) {
+	d.writeHomeShard(updates[0].Key, &wire.ShardCommand{Updates: updates}, func(_ *wire.Record, failure *wire.Error) { done(failure == nil) })
+}
+
 // HandleOwnerChange publishes the record of an owned document if the home shard lacks it, and erases
 // a deleted document once the home shard has that. The duty follows from the replica's stored state,
 // so it survives restarts and passes to the next owner.

@@ -232,6 +232,6 @@ func listExperiments() (experiments []experiment) {
 		custom.checksOnlySafety = *customChecksOnlySafety
 		return []experiment{*custom}
 	}
-	return slices.Concat(experiments, listProcessExperiments(), listQuarantineExperiments(), listRestartExperiments(), listFingerprintExperiments(),
+	return slices.Concat(experiments, listProcessExperiments(), listQuarantineExperiments(), listRestartExperiments(), listFingerprintExperiments(), listClosedMoveExperiments(),
 		listAdoptionExperiments(), listLastBootExperiments())
 }

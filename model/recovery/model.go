@@ -25,6 +25,8 @@ type rules struct {
 	resumesInLaterBoot bool
 	// adoptsAnyLog: a replica also takes entries from a log that is not more up to date than its own.
 	adoptsAnyLog bool
+	// startsTermWithMove: a new leader may propose learners as its first entry. startsTermWithAnyStep breaks that.
+	startsTermWithMove, startsTermWithAnyStep bool
 	// usesFingerprints: a replica that equals all other voters recovers without a write. The others each break one clause of that.
 	usesFingerprints, omitsTermInFingerprint, trustsEqualAnswers, resumesAfterEqualAnswers bool
 

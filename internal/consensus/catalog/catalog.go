@@ -32,6 +32,8 @@ type Catalog struct {
 	env *host.Environment
 	// pinned holds the states of the loaded replicas, which may be newer than the stored ones.
 	pinned map[string]*wire.ReplicaState
+	// claims is nil while no replica is claimed.
+	claims map[string]*Claim
 	// dirtyKeys has the keys of the pinned states that have been written in this turn, perhaps several times each.
 	dirtyKeys []string
 	entries   entryTable
@@ -163,6 +165,7 @@ func (c *Catalog) indexEntry(e *entry, state *wire.ReplicaState) {
 
 // PinState keeps state in memory as the current one of key until UnpinState. Its loaded replica changes it in place.
 func (c *Catalog) PinState(key string, state *wire.ReplicaState) {
+	c.RevokeClaim(key)
 	delete(c.cache.states, key)
 	c.pinned[key] = state
 	c.entries.findEntry(key).flags |= flagPinned
@@ -204,17 +207,21 @@ func (c *Catalog) storeIfDirty(key string) {
 }
 
 func (c *Catalog) storeState(key string, state *wire.ReplicaState) {
+	if c.RevokeClaim(key); !c.writeEntry(key, state).hasFlag(flagPinned) {
+		c.cache.addState(key, state)
+	}
+}
+
+func (c *Catalog) writeEntry(key string, state *wire.ReplicaState) *entry {
 	c.encodeBuffer = disk.AppendEncoded(c.encodeBuffer[:0], state)
 	stored := c.encodeBuffer
 	written := c.setEntry(key, stored)
 	c.indexEntry(written, state)
-	if !written.hasFlag(flagPinned) {
-		c.cache.addState(key, state)
-	}
 	c.env.Disk.Set(Active.Table().Key(key), stored)
 	if c.OnWrite != nil {
 		c.OnWrite(key, state)
 	}
+	return written
 }
 
 // MarkRecovered is WriteState for a replica that takes part in its group from now on.
@@ -236,6 +243,7 @@ func (c *Catalog) CreateState(key string, state *wire.ReplicaState) {
 
 // DeleteState deletes the active replica of key, which is not pinned. Its data stays.
 func (c *Catalog) DeleteState(key string) {
+	c.RevokeClaim(key)
 	deleted := c.entries.findEntry(key)
 	if c.counts.Active--; deleted.hasFlag(flagRecovering) {
 		c.counts.Recovering--

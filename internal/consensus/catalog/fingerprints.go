@@ -95,6 +95,7 @@ func (c *Catalog) MatchFingerprint(fingerprint Fingerprint) wire.FingerprintMatc
 	case found.hasFlag(flagRecovering):
 		return wire.FingerprintMatch_FINGERPRINT_MATCH_RECOVERING
 	default:
+		c.RevokeClaim(found.getKey())
 		return wire.FingerprintMatch_FINGERPRINT_MATCH_INTACT
 	}
 }

@@ -51,6 +51,10 @@ type Config struct {
 type Handler interface {
 	// IsRegistrationStalled reports whether the home shard of key does not commit this node's records.
 	IsRegistrationStalled(key string) bool
+	// CountUnpublished returns the number of loaded documents that wait for their home shards.
+	CountUnpublished() int
+	// PublishRecords sends the committed records of updates to their one home shard.
+	PublishRecords(updates []*wire.KeyedRecord, done func(isCommitted bool))
 	// CheckCapacity returns why this node takes no more replicas, or nil.
 	CheckCapacity() error
 	// IsDrainingOrFull reports whether this node refuses even the replicas that it has admitted.
@@ -100,6 +104,12 @@ type Migrator struct {
 	handler Handler
 
 	moves map[*replication.Replica]*move
+	// formingBatches take further closed documents. closedMoveCount includes those of the batches that have started.
+	formingBatches  []*closedBatch
+	closedMoveCount int
+	// memberBatches holds the batches of other nodes by their IDs, and lastBatchTimes the last step of each node's repairs.
+	memberBatches  map[uint64]*memberBatch
+	lastBatchTimes map[*link.Peer]time.Duration
 	// waiters holds a timer for each caller of AwaitMoveEnd.
 	waiters map[*replication.Replica][]*host.Timer
 	// preemptorCounts holds how many of those wait in PreemptMove.
@@ -156,13 +166,14 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 		preemptorCounts: map[*replication.Replica]int{}, replacementCounts: map[*replication.Replica][admission.ClassCount]int{},
 		ingress: newThrottle(env, bytesPerSecond), egress: newThrottle(env, bytesPerSecond), disk: diskBudget{spareBytes: math.MaxInt64},
 		sizeRefusals: sizeRefusals, reservations: newReservationBatcher(env),
+		memberBatches: map[uint64]*memberBatch{}, lastBatchTimes: map[*link.Peer]time.Duration{},
 	}
 }
 
 // Statistics returns the current counts.
 func (m *Migrator) Statistics() Statistics {
 	statistics := m.statistics
-	statistics.ActiveMoves, statistics.AdmissionQueueLength = len(m.moves), m.ingress.requestCount
+	statistics.ActiveMoves, statistics.AdmissionQueueLength = len(m.moves)+m.closedMoveCount, m.ingress.requestCount
 	return statistics
 }
 

@@ -102,7 +102,7 @@ func (m *Migrator) completeMove(replica *replication.Replica, own *move) {
 }
 
 // addLearners starts a move to voters. A node keeps the replica that it has unless that is lost.
-func addLearners(replica *replication.Replica, next *wire.Configuration, voters []*wire.Member, plan Plan, now time.Time) {
+func addLearners(replica replication.View, next *wire.Configuration, voters []*wire.Member, plan Plan, now time.Time) {
 	leaving := next.Members
 	next.Members = nil
 	for _, voter := range voters {

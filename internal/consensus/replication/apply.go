@@ -53,7 +53,7 @@ func (a *applier) applyEntries() {
 	}
 	for r.core.HasCommittedEntries() && !r.isDamaged {
 		entry := r.core.TakeCommitted()
-		r.engine.handler.HandleApply(r, entry)
+		r.engine.handler.HandleApply(r.key, r.state, entry)
 		if !isCommand(entry) {
 			r.NoteControlEntry(entry.Index)
 		}
@@ -74,8 +74,8 @@ func (a *applier) applyEntries() {
 func (a *applier) applyConfiguration(entry *wire.Entry) {
 	r, e := a.replica, a.replica.engine
 	record, previous := e.catalog.DecodeRecord(entry.Data), r.Configuration()
-	a.setRecord(record)
-	a.recordFormerHolders(previous)
+	setRecord(r.state, record)
+	recordFormerHolders(r.key, r.Values(), previous, r.Configuration())
 	a.adoptConfiguration()
 	a.writeCheckpoint()
 	if r.leadership != nil {
@@ -104,15 +104,14 @@ func (a *applier) updateOwner() {
 	if r.Record().Epoch < r.Term() && r.log.Applied().Term == r.Term() && location.FindMember(r.Configuration(), r.core.LeaderID()) != nil {
 		// A stored record that names the right owner can wait for the checkpoint of the tail.
 		isDeferrable := r.state.HasTail && r.Record().OwnerId == r.core.LeaderID()
-		a.setRecord(&wire.Record{Epoch: r.Term(), OwnerId: r.core.LeaderID(), Configuration: r.Configuration()})
+		setRecord(r.state, &wire.Record{Epoch: r.Term(), OwnerId: r.core.LeaderID(), Configuration: r.Configuration()})
 		if !isDeferrable {
 			r.saveState()
 		}
 	}
 }
 
-func (a *applier) setRecord(record *wire.Record) {
-	state := a.replica.state
+func setRecord(state *wire.ReplicaState, record *wire.Record) {
 	if record.OwnerId != state.Record.OwnerId {
 		state.PublishedIndex = 0
 	}

@@ -40,9 +40,9 @@ type StateMachine interface {
 type Handler interface {
 	NewStateMachine(replica *Replica) StateMachine
 	// HandleElected reports that the replica won an election. It is not the owner yet.
-	HandleElected(replica *Replica)
-	// HandleApply reports each committed entry before it is applied. It only reads the replica.
-	HandleApply(replica *Replica, entry *wire.Entry)
+	HandleElected(key string, state *wire.ReplicaState)
+	// HandleApply reports each committed entry before it is applied. It only reads state.
+	HandleApply(key string, state *wire.ReplicaState, entry *wire.Entry)
 	// HandleOwnershipStart reports that the replica has committed in its epoch.
 	HandleOwnershipStart(replica *Replica, previous *wire.Record)
 	HandleOwnershipStop(replica *Replica)

@@ -40,13 +40,12 @@ func (e *Engine) EraseAtNode(key string, tombstone *wire.Record, node *wire.Node
 	e.announceRemoval(key, tombstone, &wire.Member{Node: node})
 }
 
-// recordFormerHolders notes the nodes that have left since previous. The notes are among the values, so
+// recordFormerHolders notes the nodes that a document has left between previous and next. The notes are among the values, so
 // they move with the document without enlarging its location record.
-func (a *applier) recordFormerHolders(previous *wire.Configuration) {
-	r := a.replica
+func recordFormerHolders(key string, values Values, previous, next *wire.Configuration) {
 	for _, member := range previous.Members {
-		if location.IsRemoved(r.Configuration(), member.ReplicaId) && !location.IsShardKey(r.key) {
-			r.Values().Set(formerHolderPrefix+member.Node.Name, disk.Encode(member.Node))
+		if location.IsRemoved(next, member.ReplicaId) && !location.IsShardKey(key) {
+			values.Set(formerHolderPrefix+member.Node.Name, disk.Encode(member.Node))
 		}
 	}
 }

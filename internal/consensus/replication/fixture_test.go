@@ -58,21 +58,21 @@ type fixtureLinkHandler struct{ link.Handler }
 
 func (fixtureLinkHandler) FillPiggyback(*link.Peer) *wire.Piggyback { return nil }
 
-func (h *fixtureHost) NewStateMachine(*Replica) StateMachine     { return h }
-func (*fixtureHost) HandleElected(*Replica)                      {}
-func (*fixtureHost) HandleApply(*Replica, *wire.Entry)           {}
-func (*fixtureHost) HandleOwnershipStart(*Replica, *wire.Record) {}
-func (*fixtureHost) HandleOwnershipStop(*Replica)                {}
-func (*fixtureHost) HandleOwnerChange(*Replica)                  {}
-func (*fixtureHost) HandleRecord(string, *wire.Record)           {}
-func (*fixtureHost) HandleUnload(string, *wire.ReplicaState)     {}
-func (*fixtureHost) HasRevivedHomeShard(string) bool             { return false }
-func (*fixtureHost) IsVoid(string) bool                          { return false }
-func (*fixtureHost) Apply(*wire.Entry)                           {}
-func (h *fixtureHost) NotifyApplied()                            { h.onApplied() }
-func (*fixtureHost) Checkpoint()                                 {}
-func (*fixtureHost) Flush()                                      {}
-func (*fixtureHost) StopOwnership()                              {}
+func (h *fixtureHost) NewStateMachine(*Replica) StateMachine             { return h }
+func (*fixtureHost) HandleElected(string, *wire.ReplicaState)            {}
+func (*fixtureHost) HandleApply(string, *wire.ReplicaState, *wire.Entry) {}
+func (*fixtureHost) HandleOwnershipStart(*Replica, *wire.Record)         {}
+func (*fixtureHost) HandleOwnershipStop(*Replica)                        {}
+func (*fixtureHost) HandleOwnerChange(*Replica)                          {}
+func (*fixtureHost) HandleRecord(string, *wire.Record)                   {}
+func (*fixtureHost) HandleUnload(string, *wire.ReplicaState)             {}
+func (*fixtureHost) HasRevivedHomeShard(string) bool                     { return false }
+func (*fixtureHost) IsVoid(string) bool                                  { return false }
+func (*fixtureHost) Apply(*wire.Entry)                                   {}
+func (h *fixtureHost) NotifyApplied()                                    { h.onApplied() }
+func (*fixtureHost) Checkpoint()                                         {}
+func (*fixtureHost) Flush()                                              {}
+func (*fixtureHost) StopOwnership()                                      {}
 
 func (h *fixtureHost) TuneForBulk(host.ConnectionID) {}
 

@@ -210,7 +210,7 @@ func (i *Import) checkInstall(replica *Replica, header *wire.TransferHeader) err
 	return nil
 }
 
-func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) {
+func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) *wire.ReplicaState {
 	engine, key := i.engine, i.key
 	state := &wire.ReplicaState{
 		ReplicaId: header.ReplicaId, StorageId: uint64(i.id), Record: header.Record,
@@ -233,4 +233,5 @@ func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) {
 	engine.DiscardCopy(key)
 	engine.catalog.DeleteForwardingPointer(key)
 	engine.catalog.CreateState(key, state)
+	return state
 }

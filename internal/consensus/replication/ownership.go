@@ -141,7 +141,7 @@ func (l *leadership) reportStart() {
 	r.election.earlyWaiterCount, r.votes.deferredPreVote = len(r.election.waiters), nil
 	// The packages above use a leader's state machine freely, so its load must not fail there.
 	r.TryRead(func() { r.StateMachine() })
-	r.engine.handler.HandleElected(r)
+	r.engine.handler.HandleElected(r.key, r.state)
 }
 
 func (l *leadership) startOwnership(previous *wire.Record) {

@@ -63,6 +63,7 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	if report := e.unregistered.answerQuery(query); report != nil {
 		return report
 	}
+	e.catalog.RevokeClaim(query.Key)
 	state := e.catalog.FindState(query.Key)
 	if state == nil && e.StartDormant(query.Key, query.GroupId) {
 		state = e.catalog.FindState(query.Key)

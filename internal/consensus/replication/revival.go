@@ -37,7 +37,7 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	state := r.state
 	state.Record = &wire.Record{Epoch: request.Term, OwnerId: r.ID(), Configuration: next}
 	state.PublishedIndex = 0
-	r.applier.recordFormerHolders(previous)
+	recordFormerHolders(key, r.Values(), previous, next)
 	r.applier.writeCheckpoint()
 	e.CompleteRecovery(key, state, request.Term, raft.Position{})
 

@@ -63,6 +63,8 @@ type Message struct {
 	//	*Message_Reservation
 	//	*Message_Chunk
 	//	*Message_ChunkAck
+	//	*Message_ClosedStep
+	//	*Message_ClosedStepResult
 	//	*Message_LoadReport
 	//	*Message_Initialize
 	//	*Message_Suspicion
@@ -419,6 +421,24 @@ func (x *Message) GetChunkAck() *ChunkAck {
 	return nil
 }
 
+func (x *Message) GetClosedStep() *ClosedStep {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ClosedStep); ok {
+			return x.ClosedStep
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetClosedStepResult() *ClosedStepResult {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ClosedStepResult); ok {
+			return x.ClosedStepResult
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetLoadReport() *LoadReport {
 	if x != nil {
 		if x, ok := x.Body.(*Message_LoadReport); ok {
@@ -687,6 +707,14 @@ type Message_ChunkAck struct {
 	ChunkAck *ChunkAck `protobuf:"bytes,80,opt,name=chunk_ack,json=chunkAck,proto3,oneof"`
 }
 
+type Message_ClosedStep struct {
+	ClosedStep *ClosedStep `protobuf:"bytes,440,opt,name=closed_step,json=closedStep,proto3,oneof"`
+}
+
+type Message_ClosedStepResult struct {
+	ClosedStepResult *ClosedStepResult `protobuf:"bytes,441,opt,name=closed_step_result,json=closedStepResult,proto3,oneof"`
+}
+
 type Message_LoadReport struct {
 	LoadReport *LoadReport `protobuf:"bytes,81,opt,name=load_report,json=loadReport,proto3,oneof"`
 }
@@ -811,6 +839,10 @@ func (*Message_Reservation) isMessage_Body() {}
 func (*Message_Chunk) isMessage_Body() {}
 
 func (*Message_ChunkAck) isMessage_Body() {}
+
+func (*Message_ClosedStep) isMessage_Body() {}
+
+func (*Message_ClosedStepResult) isMessage_Body() {}
 
 func (*Message_LoadReport) isMessage_Body() {}
 
@@ -1241,7 +1273,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x86\x17\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x99\x18\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1280,7 +1312,10 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\areserve\x18\x15 \x01(\v2\x17.bivane.wire.v1.ReserveH\x00R\areserve\x12?\n" +
 	"\vreservation\x18\x16 \x01(\v2\x1b.bivane.wire.v1.ReservationH\x00R\vreservation\x12-\n" +
 	"\x05chunk\x18\x17 \x01(\v2\x15.bivane.wire.v1.ChunkH\x00R\x05chunk\x127\n" +
-	"\tchunk_ack\x18P \x01(\v2\x18.bivane.wire.v1.ChunkAckH\x00R\bchunkAck\x12=\n" +
+	"\tchunk_ack\x18P \x01(\v2\x18.bivane.wire.v1.ChunkAckH\x00R\bchunkAck\x12>\n" +
+	"\vclosed_step\x18\xb8\x03 \x01(\v2\x1a.bivane.wire.v1.ClosedStepH\x00R\n" +
+	"closedStep\x12Q\n" +
+	"\x12closed_step_result\x18\xb9\x03 \x01(\v2 .bivane.wire.v1.ClosedStepResultH\x00R\x10closedStepResult\x12=\n" +
 	"\vload_report\x18Q \x01(\v2\x1a.bivane.wire.v1.LoadReportH\x00R\n" +
 	"loadReport\x12<\n" +
 	"\n" +
@@ -1385,17 +1420,19 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Reservation)(nil),       // 34: bivane.wire.v1.Reservation
 	(*Chunk)(nil),             // 35: bivane.wire.v1.Chunk
 	(*ChunkAck)(nil),          // 36: bivane.wire.v1.ChunkAck
-	(*OperatorRequest)(nil),   // 37: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 38: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 39: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 40: bivane.wire.v1.SurveyResult
-	(*ShardSurvey)(nil),       // 41: bivane.wire.v1.ShardSurvey
-	(*ContentChunk)(nil),      // 42: bivane.wire.v1.ContentChunk
-	(*EarlyRead)(nil),         // 43: bivane.wire.v1.EarlyRead
-	(*ClusterEntry)(nil),      // 44: bivane.wire.v1.ClusterEntry
-	(*ArchiveCall)(nil),       // 45: bivane.wire.v1.ArchiveCall
-	(*ArchiveResult)(nil),     // 46: bivane.wire.v1.ArchiveResult
-	(*Node)(nil),              // 47: bivane.wire.v1.Node
+	(*ClosedStep)(nil),        // 37: bivane.wire.v1.ClosedStep
+	(*ClosedStepResult)(nil),  // 38: bivane.wire.v1.ClosedStepResult
+	(*OperatorRequest)(nil),   // 39: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 40: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 41: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 42: bivane.wire.v1.SurveyResult
+	(*ShardSurvey)(nil),       // 43: bivane.wire.v1.ShardSurvey
+	(*ContentChunk)(nil),      // 44: bivane.wire.v1.ContentChunk
+	(*EarlyRead)(nil),         // 45: bivane.wire.v1.EarlyRead
+	(*ClusterEntry)(nil),      // 46: bivane.wire.v1.ClusterEntry
+	(*ArchiveCall)(nil),       // 47: bivane.wire.v1.ArchiveCall
+	(*ArchiveResult)(nil),     // 48: bivane.wire.v1.ArchiveResult
+	(*Node)(nil),              // 49: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	8,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1428,30 +1465,32 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	34, // 27: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
 	35, // 28: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
 	36, // 29: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
-	3,  // 30: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
-	4,  // 31: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	5,  // 32: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	6,  // 33: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	37, // 34: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	38, // 35: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	39, // 36: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	40, // 37: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	41, // 38: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
-	42, // 39: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
-	7,  // 40: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
-	43, // 41: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
-	2,  // 42: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	44, // 43: bivane.wire.v1.Message.revocation:type_name -> bivane.wire.v1.ClusterEntry
-	45, // 44: bivane.wire.v1.Message.archive_call:type_name -> bivane.wire.v1.ArchiveCall
-	46, // 45: bivane.wire.v1.Message.archive_result:type_name -> bivane.wire.v1.ArchiveResult
-	0,  // 46: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	47, // 47: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	5,  // 48: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	37, // 30: bivane.wire.v1.Message.closed_step:type_name -> bivane.wire.v1.ClosedStep
+	38, // 31: bivane.wire.v1.Message.closed_step_result:type_name -> bivane.wire.v1.ClosedStepResult
+	3,  // 32: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
+	4,  // 33: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	5,  // 34: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	6,  // 35: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	39, // 36: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	40, // 37: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	41, // 38: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	42, // 39: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	43, // 40: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
+	44, // 41: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	7,  // 42: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
+	45, // 43: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
+	2,  // 44: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	46, // 45: bivane.wire.v1.Message.revocation:type_name -> bivane.wire.v1.ClusterEntry
+	47, // 46: bivane.wire.v1.Message.archive_call:type_name -> bivane.wire.v1.ArchiveCall
+	48, // 47: bivane.wire.v1.Message.archive_result:type_name -> bivane.wire.v1.ArchiveResult
+	0,  // 48: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	49, // 49: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	5,  // 50: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1501,6 +1540,8 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_Reservation)(nil),
 		(*Message_Chunk)(nil),
 		(*Message_ChunkAck)(nil),
+		(*Message_ClosedStep)(nil),
+		(*Message_ClosedStepResult)(nil),
 		(*Message_LoadReport)(nil),
 		(*Message_Initialize)(nil),
 		(*Message_Suspicion)(nil),

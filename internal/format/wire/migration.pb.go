@@ -21,6 +21,78 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ClosedStepKind says what the receiver of a ClosedStep does for each item.
+type ClosedStepKind int32
+
+const (
+	ClosedStepKind_CLOSED_STEP_KIND_UNSPECIFIED ClosedStepKind = 0
+	// Take part in the batch, if the replica is closed, has recovered and has fingerprint_hash.
+	ClosedStepKind_CLOSED_STEP_KIND_CLAIM ClosedStepKind = 1
+	// Vote for candidate_id in term.
+	ClosedStepKind_CLOSED_STEP_KIND_VOTE ClosedStepKind = 2
+	// Apply the last entry, and append the configuration entry with record.
+	ClosedStepKind_CLOSED_STEP_KIND_APPEND ClosedStepKind = 3
+	// Create a learner from chunk, and take part in the batch.
+	ClosedStepKind_CLOSED_STEP_KIND_INSTALL ClosedStepKind = 4
+	// Apply the move's last entry, which has record unless it has been appended, and leave the batch.
+	ClosedStepKind_CLOSED_STEP_KIND_COMMIT ClosedStepKind = 5
+	// Become the owner, by a batch of the receiver's own.
+	ClosedStepKind_CLOSED_STEP_KIND_TAKE_OWNERSHIP ClosedStepKind = 6
+	// The batch has ended early. The step has no items, and no answer.
+	ClosedStepKind_CLOSED_STEP_KIND_RELEASE ClosedStepKind = 7
+)
+
+// Enum value maps for ClosedStepKind.
+var (
+	ClosedStepKind_name = map[int32]string{
+		0: "CLOSED_STEP_KIND_UNSPECIFIED",
+		1: "CLOSED_STEP_KIND_CLAIM",
+		2: "CLOSED_STEP_KIND_VOTE",
+		3: "CLOSED_STEP_KIND_APPEND",
+		4: "CLOSED_STEP_KIND_INSTALL",
+		5: "CLOSED_STEP_KIND_COMMIT",
+		6: "CLOSED_STEP_KIND_TAKE_OWNERSHIP",
+		7: "CLOSED_STEP_KIND_RELEASE",
+	}
+	ClosedStepKind_value = map[string]int32{
+		"CLOSED_STEP_KIND_UNSPECIFIED":    0,
+		"CLOSED_STEP_KIND_CLAIM":          1,
+		"CLOSED_STEP_KIND_VOTE":           2,
+		"CLOSED_STEP_KIND_APPEND":         3,
+		"CLOSED_STEP_KIND_INSTALL":        4,
+		"CLOSED_STEP_KIND_COMMIT":         5,
+		"CLOSED_STEP_KIND_TAKE_OWNERSHIP": 6,
+		"CLOSED_STEP_KIND_RELEASE":        7,
+	}
+)
+
+func (x ClosedStepKind) Enum() *ClosedStepKind {
+	p := new(ClosedStepKind)
+	*p = x
+	return p
+}
+
+func (x ClosedStepKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ClosedStepKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_bivane_wire_v1_migration_proto_enumTypes[0].Descriptor()
+}
+
+func (ClosedStepKind) Type() protoreflect.EnumType {
+	return &file_bivane_wire_v1_migration_proto_enumTypes[0]
+}
+
+func (x ClosedStepKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ClosedStepKind.Descriptor instead.
+func (ClosedStepKind) EnumDescriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{0}
+}
+
 // Priority orders inbound transfers: repair first, then by saving per byte.
 type Priority struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -896,6 +968,209 @@ func (x *ChunkAck) GetIsRelayBusy() bool {
 	return false
 }
 
+// ClosedStep is one step of the moves of closed documents that have the same members. A ClosedStepResult answers it after
+// a sync. It needs cluster version 5.
+type ClosedStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BatchId       uint64                 `protobuf:"fixed64,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	Kind          ClosedStepKind         `protobuf:"varint,2,opt,name=kind,proto3,enum=bivane.wire.v1.ClosedStepKind" json:"kind,omitempty"`
+	IsRepair      bool                   `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	Items         []*ClosedItem          `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosedStep) Reset() {
+	*x = ClosedStep{}
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedStep) ProtoMessage() {}
+
+func (x *ClosedStep) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedStep.ProtoReflect.Descriptor instead.
+func (*ClosedStep) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ClosedStep) GetBatchId() uint64 {
+	if x != nil {
+		return x.BatchId
+	}
+	return 0
+}
+
+func (x *ClosedStep) GetKind() ClosedStepKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ClosedStepKind_CLOSED_STEP_KIND_UNSPECIFIED
+}
+
+func (x *ClosedStep) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
+	}
+	return false
+}
+
+func (x *ClosedStep) GetItems() []*ClosedItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+// ClosedItem is the part of a ClosedStep for one document.
+type ClosedItem struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	FingerprintHash uint64                 `protobuf:"fixed64,2,opt,name=fingerprint_hash,json=fingerprintHash,proto3" json:"fingerprint_hash,omitempty"`
+	Term            uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	CandidateId     uint64                 `protobuf:"varint,4,opt,name=candidate_id,json=candidateId,proto3" json:"candidate_id,omitempty"`
+	// An encoded Record.
+	Record []byte `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	// The whole state, with its header.
+	Chunk         *Chunk `protobuf:"bytes,6,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosedItem) Reset() {
+	*x = ClosedItem{}
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedItem) ProtoMessage() {}
+
+func (x *ClosedItem) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedItem.ProtoReflect.Descriptor instead.
+func (*ClosedItem) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ClosedItem) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ClosedItem) GetFingerprintHash() uint64 {
+	if x != nil {
+		return x.FingerprintHash
+	}
+	return 0
+}
+
+func (x *ClosedItem) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ClosedItem) GetCandidateId() uint64 {
+	if x != nil {
+		return x.CandidateId
+	}
+	return 0
+}
+
+func (x *ClosedItem) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *ClosedItem) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+// ClosedStepResult answers a ClosedStep.
+type ClosedStepResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One element for each item.
+	IsAccepted    []bool `protobuf:"varint,1,rep,packed,name=is_accepted,json=isAccepted,proto3" json:"is_accepted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosedStepResult) Reset() {
+	*x = ClosedStepResult{}
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedStepResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedStepResult) ProtoMessage() {}
+
+func (x *ClosedStepResult) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_migration_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedStepResult.ProtoReflect.Descriptor instead.
+func (*ClosedStepResult) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_migration_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ClosedStepResult) GetIsAccepted() []bool {
+	if x != nil {
+		return x.IsAccepted
+	}
+	return nil
+}
+
 var File_bivane_wire_v1_migration_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_migration_proto_rawDesc = "" +
@@ -988,7 +1263,33 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x13is_omission_refused\x18\x04 \x01(\bR\x11isOmissionRefused\x12\x1f\n" +
 	"\vis_draining\x18\x05 \x01(\bR\n" +
 	"isDraining\x12\"\n" +
-	"\ris_relay_busy\x18\x06 \x01(\bR\visRelayBusyB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
+	"\ris_relay_busy\x18\x06 \x01(\bR\visRelayBusy\"\xaa\x01\n" +
+	"\n" +
+	"ClosedStep\x12\x19\n" +
+	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x122\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1e.bivane.wire.v1.ClosedStepKindR\x04kind\x12\x1b\n" +
+	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x120\n" +
+	"\x05items\x18\x04 \x03(\v2\x1a.bivane.wire.v1.ClosedItemR\x05items\"\xc5\x01\n" +
+	"\n" +
+	"ClosedItem\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x10fingerprint_hash\x18\x02 \x01(\x06R\x0ffingerprintHash\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12!\n" +
+	"\fcandidate_id\x18\x04 \x01(\x04R\vcandidateId\x12\x16\n" +
+	"\x06record\x18\x05 \x01(\fR\x06record\x12+\n" +
+	"\x05chunk\x18\x06 \x01(\v2\x15.bivane.wire.v1.ChunkR\x05chunk\"3\n" +
+	"\x10ClosedStepResult\x12\x1f\n" +
+	"\vis_accepted\x18\x01 \x03(\bR\n" +
+	"isAccepted*\x84\x02\n" +
+	"\x0eClosedStepKind\x12 \n" +
+	"\x1cCLOSED_STEP_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16CLOSED_STEP_KIND_CLAIM\x10\x01\x12\x19\n" +
+	"\x15CLOSED_STEP_KIND_VOTE\x10\x02\x12\x1b\n" +
+	"\x17CLOSED_STEP_KIND_APPEND\x10\x03\x12\x1c\n" +
+	"\x18CLOSED_STEP_KIND_INSTALL\x10\x04\x12\x1b\n" +
+	"\x17CLOSED_STEP_KIND_COMMIT\x10\x05\x12#\n" +
+	"\x1fCLOSED_STEP_KIND_TAKE_OWNERSHIP\x10\x06\x12\x1c\n" +
+	"\x18CLOSED_STEP_KIND_RELEASE\x10\aB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
 
 var (
 	file_bivane_wire_v1_migration_proto_rawDescOnce sync.Once
@@ -1002,39 +1303,47 @@ func file_bivane_wire_v1_migration_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_migration_proto_rawDescData
 }
 
-var file_bivane_wire_v1_migration_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_bivane_wire_v1_migration_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_bivane_wire_v1_migration_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_bivane_wire_v1_migration_proto_goTypes = []any{
-	(*Priority)(nil),       // 0: bivane.wire.v1.Priority
-	(*Reserve)(nil),        // 1: bivane.wire.v1.Reserve
-	(*Reservation)(nil),    // 2: bivane.wire.v1.Reservation
-	(*KeyValue)(nil),       // 3: bivane.wire.v1.KeyValue
-	(*Omission)(nil),       // 4: bivane.wire.v1.Omission
-	(*Relay)(nil),          // 5: bivane.wire.v1.Relay
-	(*TransferHeader)(nil), // 6: bivane.wire.v1.TransferHeader
-	(*Chunk)(nil),          // 7: bivane.wire.v1.Chunk
-	(*ChunkAck)(nil),       // 8: bivane.wire.v1.ChunkAck
-	(*Node)(nil),           // 9: bivane.wire.v1.Node
-	(*Member)(nil),         // 10: bivane.wire.v1.Member
-	(*Record)(nil),         // 11: bivane.wire.v1.Record
+	(ClosedStepKind)(0),      // 0: bivane.wire.v1.ClosedStepKind
+	(*Priority)(nil),         // 1: bivane.wire.v1.Priority
+	(*Reserve)(nil),          // 2: bivane.wire.v1.Reserve
+	(*Reservation)(nil),      // 3: bivane.wire.v1.Reservation
+	(*KeyValue)(nil),         // 4: bivane.wire.v1.KeyValue
+	(*Omission)(nil),         // 5: bivane.wire.v1.Omission
+	(*Relay)(nil),            // 6: bivane.wire.v1.Relay
+	(*TransferHeader)(nil),   // 7: bivane.wire.v1.TransferHeader
+	(*Chunk)(nil),            // 8: bivane.wire.v1.Chunk
+	(*ChunkAck)(nil),         // 9: bivane.wire.v1.ChunkAck
+	(*ClosedStep)(nil),       // 10: bivane.wire.v1.ClosedStep
+	(*ClosedItem)(nil),       // 11: bivane.wire.v1.ClosedItem
+	(*ClosedStepResult)(nil), // 12: bivane.wire.v1.ClosedStepResult
+	(*Node)(nil),             // 13: bivane.wire.v1.Node
+	(*Member)(nil),           // 14: bivane.wire.v1.Member
+	(*Record)(nil),           // 15: bivane.wire.v1.Record
 }
 var file_bivane_wire_v1_migration_proto_depIdxs = []int32{
-	0,  // 0: bivane.wire.v1.Reserve.priority:type_name -> bivane.wire.v1.Priority
-	9,  // 1: bivane.wire.v1.Reserve.source:type_name -> bivane.wire.v1.Node
-	9,  // 2: bivane.wire.v1.Reserve.holders:type_name -> bivane.wire.v1.Node
-	10, // 3: bivane.wire.v1.Reservation.members:type_name -> bivane.wire.v1.Member
-	4,  // 4: bivane.wire.v1.KeyValue.omission:type_name -> bivane.wire.v1.Omission
-	10, // 5: bivane.wire.v1.Relay.followers:type_name -> bivane.wire.v1.Member
-	11, // 6: bivane.wire.v1.TransferHeader.record:type_name -> bivane.wire.v1.Record
-	0,  // 7: bivane.wire.v1.Chunk.priority:type_name -> bivane.wire.v1.Priority
-	3,  // 8: bivane.wire.v1.Chunk.pairs:type_name -> bivane.wire.v1.KeyValue
-	6,  // 9: bivane.wire.v1.Chunk.header:type_name -> bivane.wire.v1.TransferHeader
-	5,  // 10: bivane.wire.v1.Chunk.relay:type_name -> bivane.wire.v1.Relay
-	9,  // 11: bivane.wire.v1.Chunk.source:type_name -> bivane.wire.v1.Node
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 0: bivane.wire.v1.Reserve.priority:type_name -> bivane.wire.v1.Priority
+	13, // 1: bivane.wire.v1.Reserve.source:type_name -> bivane.wire.v1.Node
+	13, // 2: bivane.wire.v1.Reserve.holders:type_name -> bivane.wire.v1.Node
+	14, // 3: bivane.wire.v1.Reservation.members:type_name -> bivane.wire.v1.Member
+	5,  // 4: bivane.wire.v1.KeyValue.omission:type_name -> bivane.wire.v1.Omission
+	14, // 5: bivane.wire.v1.Relay.followers:type_name -> bivane.wire.v1.Member
+	15, // 6: bivane.wire.v1.TransferHeader.record:type_name -> bivane.wire.v1.Record
+	1,  // 7: bivane.wire.v1.Chunk.priority:type_name -> bivane.wire.v1.Priority
+	4,  // 8: bivane.wire.v1.Chunk.pairs:type_name -> bivane.wire.v1.KeyValue
+	7,  // 9: bivane.wire.v1.Chunk.header:type_name -> bivane.wire.v1.TransferHeader
+	6,  // 10: bivane.wire.v1.Chunk.relay:type_name -> bivane.wire.v1.Relay
+	13, // 11: bivane.wire.v1.Chunk.source:type_name -> bivane.wire.v1.Node
+	0,  // 12: bivane.wire.v1.ClosedStep.kind:type_name -> bivane.wire.v1.ClosedStepKind
+	11, // 13: bivane.wire.v1.ClosedStep.items:type_name -> bivane.wire.v1.ClosedItem
+	8,  // 14: bivane.wire.v1.ClosedItem.chunk:type_name -> bivane.wire.v1.Chunk
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_migration_proto_init() }
@@ -1048,13 +1357,14 @@ func file_bivane_wire_v1_migration_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_migration_proto_rawDesc), len(file_bivane_wire_v1_migration_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   9,
+			NumEnums:      1,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_bivane_wire_v1_migration_proto_goTypes,
 		DependencyIndexes: file_bivane_wire_v1_migration_proto_depIdxs,
+		EnumInfos:         file_bivane_wire_v1_migration_proto_enumTypes,
 		MessageInfos:      file_bivane_wire_v1_migration_proto_msgTypes,
 	}.Build()
 	File_bivane_wire_v1_migration_proto = out.File

@@ -166,7 +166,10 @@ func (r *ageingRun) countBytes(from, to *world.Node, frame *wire.Frame) bool {
 		if message.GetChunk() != nil && !location.IsShardKey(message.Key) {
 			r.result.TransferBytes += message.SizeVT()
 		}
-		if message.Key != "" || message.GetQueryBatch() != nil || message.GetReportBatch() != nil {
+		for _, item := range message.GetClosedStep().GetItems() {
+			r.result.TransferBytes += item.Chunk.SizeVT()
+		}
+		if message.Key != "" || message.GetClosedStep() != nil || message.GetQueryBatch() != nil || message.GetReportBatch() != nil {
 			r.result.MessageBytes += message.SizeVT()
 		}
 	}

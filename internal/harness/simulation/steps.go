@@ -86,6 +86,10 @@ func visitSteps(message *wire.Message, visit func(step string)) {
 		} else {
 			visit(stepLastChunk)
 		}
+	case *wire.Message_ClosedStep:
+		visitClosedSteps(body.ClosedStep, visit)
+	case *wire.Message_ClosedStepResult:
+		visit(stepAck)
 	case *wire.Message_Removal:
 		visit(stepRemoval)
 	case *wire.Message_Prepare:
@@ -137,6 +141,27 @@ func visitRaftSteps(message *wire.RaftMessage, visit func(step string)) {
 				visit(getConfigurationStep(replication.DecodeConfiguration(entry)))
 			}
 		}
+	}
+}
+
+// visitClosedSteps gives each step of a batch the name of the ordinary step that it replaces.
+func visitClosedSteps(step *wire.ClosedStep, visit func(step string)) {
+	visit("move." + step.Kind.String())
+	visit(countedBackground)
+	switch step.Kind {
+	case wire.ClosedStepKind_CLOSED_STEP_KIND_CLAIM:
+		visit(stepPreVote)
+	case wire.ClosedStepKind_CLOSED_STEP_KIND_VOTE:
+		visit(stepVote)
+	case wire.ClosedStepKind_CLOSED_STEP_KIND_APPEND:
+		visit(stepAppend)
+		visit(getConfigurationStep(replication.DecodeConfiguration(&wire.Entry{Data: step.Items[0].Record})))
+	case wire.ClosedStepKind_CLOSED_STEP_KIND_INSTALL:
+		visit(stepLastChunk)
+	case wire.ClosedStepKind_CLOSED_STEP_KIND_COMMIT:
+		visit(stepRemoval)
+	case wire.ClosedStepKind_CLOSED_STEP_KIND_TAKE_OWNERSHIP:
+		visit(stepHandover)
 	}
 }
 

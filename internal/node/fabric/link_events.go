@@ -64,6 +64,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.offload.HandleQuery(from, message)
 	case *wire.Message_Chunk:
 		w.migrator.HandleChunk(from, message)
+	case *wire.Message_ClosedStep:
+		w.migrator.HandleClosedStep(from, message)
 	case *wire.Message_Reservation:
 		w.migrator.HandleOffer(from, message)
 	case *wire.Message_Survey:

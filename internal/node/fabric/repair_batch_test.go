@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
@@ -55,17 +56,95 @@ func TestClosedDocumentsAreRepairedAndReturnInBatches(t *testing.T) {
 	c.RunFor(15 * time.Second)
 	require.True(t, c.isRepairedWithoutFirstSite())
 	require.Less(t, reserveCount, batchedDocumentCount/10)
-	require.Less(t, messageCount, 35*batchedDocumentCount)
+	require.Less(t, messageCount, batchedDocumentCount/10, "only a loaded document has messages of its own")
 
 	for _, node := range c.getSiteNodes(0) {
 		node.Start()
 	}
 	c.RunFor(25 * time.Second)
-	reserveCount = 0
+	messageCount, reserveCount = 0, 0
 	c.RunFor(20 * time.Second)
 	require.Equal(t, batchedDocumentCount, countDocumentReplicas(c.getSiteNodes(0)...))
 	require.Equal(t, 3*batchedDocumentCount, countDocumentReplicas(c.Nodes()...))
 	require.Less(t, reserveCount, batchedDocumentCount/10)
+	require.Less(t, messageCount, batchedDocumentCount/10)
+	c.requireSecondEdits(c.getSiteNodes(0)[0], 20)
+}
+
+// requireSecondEdits appends to one in interval of the stored documents, each of which must have kept its first edit.
+func (c *cluster) requireSecondEdits(entry *world.Node, interval int) {
+	for index := 0; index < batchedDocumentCount; index += interval {
+		response := c.Submit(entry, fmt.Sprint(index), newAppendRequest(newAppend(2, "b")))
+		require.Nil(c.t, response.Error)
+		require.EqualValues(c.t, 2, response.Acks[0].FirstSeq)
+	}
+}
+
+func TestDocumentThatFailsAnyStepOfItsBatchIsRepairedAlone(t *testing.T) {
+	c := startBeforeClosedRepair(t)
+	isLost := map[wire.ClosedStepKind]bool{}
+	c.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
+		for _, message := range frame.Messages {
+			if step := message.GetClosedStep(); len(step.GetItems()) > 0 {
+				// The receiver has no replica with the empty key.
+				step.Items[c.Random.IntN(len(step.Items))], isLost[step.Kind] = &wire.ClosedItem{}, true
+			}
+		}
+		return true
+	}
+	c.RunFor(20 * time.Second)
+	require.Len(t, isLost, 5)
+	require.True(t, c.isRepairedWithoutFirstSite())
+	c.requireSecondEdits(c.getSiteNodes(1)[0], 1)
+}
+
+// submitToDocuments starts a request for one in interval of the stored documents.
+func (c *cluster) submitToDocuments(interval int, newRequest func() *wire.Request) {
+	entry := c.getSiteNodes(1)[0]
+	entry.Do(func() {
+		for index := 0; index < batchedDocumentCount; index += interval {
+			getFabric(entry).Service().Submit(fmt.Sprint(index), newRequest(), func(response *wire.Response) { require.Nil(c.t, response.Error) })
+		}
+	})
+}
+
+func TestEditedDocumentIsRepairedAheadOfTheOthers(t *testing.T) {
+	t.Parallel()
+	for name, queueRepairs := range map[string]func(c *cluster){
+		"that a sweep has found": func(c *cluster) {
+			hasStarted := false
+			c.watchDocumentMessages(func(*world.Node, *wire.Message) { hasStarted = true })
+			require.True(c.t, c.RunUntil(time.Minute, func() bool { return hasStarted }))
+		},
+		"that have been read": func(c *cluster) {
+			c.submitToDocuments(1, func() *wire.Request { return &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}} })
+			c.RunFor(200 * time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const editedCount = 4
+			c := startBeforeClosedRepair(t)
+			survivors := c.Nodes()[nodesPerSite:]
+			for _, node := range survivors {
+				// This gives repairs their slowest pace, and delays no request.
+				node.Do(func() { node.Environment().Admission.SetClientDelay(admission.Repair, admission.MaxDelay) })
+			}
+			queueRepairs(c)
+			c.submitToDocuments(batchedDocumentCount/editedCount, func() *wire.Request { return newAppendRequest(newAppend(2, "b")) })
+			require.True(t, c.RunUntil(time.Minute, func() bool {
+				replicaCount := 0
+				for index := 0; index < batchedDocumentCount; index += batchedDocumentCount / editedCount {
+					for _, node := range survivors {
+						if getFabric(node).Engine().Catalog().HasState(location.DocumentKey(fmt.Sprint(index))) {
+							replicaCount++
+						}
+					}
+				}
+				return replicaCount == 3*editedCount
+			}))
+			require.Less(t, countDocumentReplicas(survivors...)-2*batchedDocumentCount, batchedDocumentCount*3/4)
+		})
+	}
 }
 
 func TestEditsDuringABatchAreKeptAndLeaveTheBackground(t *testing.T) {
@@ -79,12 +158,7 @@ func TestEditsDuringABatchAreKeptAndLeaveTheBackground(t *testing.T) {
 		}
 	})
 	require.True(t, c.RunUntil(time.Minute, func() bool { return isReserved }))
-	entry := c.getSiteNodes(1)[0]
-	for index := 0; index < batchedDocumentCount; index += 20 {
-		response := c.Submit(entry, fmt.Sprint(index), newAppendRequest(newAppend(2, "b")))
-		require.Nil(t, response.Error)
-		require.EqualValues(t, 2, response.Acks[0].FirstSeq)
-	}
+	c.requireSecondEdits(c.getSiteNodes(1)[0], 20)
 	c.RunFor(10 * time.Second)
 	require.True(t, c.isRepairedWithoutFirstSite())
 	require.Zero(t, backgroundCount)

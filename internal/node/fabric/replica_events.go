@@ -41,19 +41,19 @@ func (w wiring) ReadReplica(key string, start cache.Position, endSeq uint64) (pa
 }
 
 // HandleElected implements replication.Handler.
-func (w wiring) HandleElected(replica *replication.Replica) {
+func (w wiring) HandleElected(key string, state *wire.ReplicaState) {
 	if observe := w.config.Observer.OnElected; observe != nil {
-		observe(replica.Key(), replica.Configuration().GroupId, replica.ID(), replica.Term())
+		observe(key, state.Record.Configuration.GroupId, state.ReplicaId, state.Term)
 	}
 }
 
 // HandleApply implements replication.Handler.
-func (w wiring) HandleApply(replica *replication.Replica, entry *wire.Entry) {
+func (w wiring) HandleApply(key string, state *wire.ReplicaState, entry *wire.Entry) {
 	if entry.IsConfiguration {
-		w.recovery.HandleConfigurationEnd(replica.Key(), replica.Configuration())
+		w.recovery.HandleConfigurationEnd(key, state.Record.Configuration)
 	}
 	if observe := w.config.Observer.OnApplied; observe != nil {
-		observe(replica.Key(), replica.Configuration(), replica.ID(), entry)
+		observe(key, state.Record.Configuration, state.ReplicaId, entry)
 	}
 }
 
@@ -178,6 +178,14 @@ func (w wiring) DescribeUpgradeDelay(key string) string { return w.upgrade.Descr
 
 // IsRegistrationStalled implements migration.Handler.
 func (w wiring) IsRegistrationStalled(key string) bool { return w.directory.IsRegistrationStalled(key) }
+
+// CountUnpublished implements migration.Handler.
+func (w wiring) CountUnpublished() int { return w.directory.CountUnpublished() }
+
+// PublishRecords implements migration.Handler.
+func (w wiring) PublishRecords(updates []*wire.KeyedRecord, done func(isCommitted bool)) {
+	w.directory.PublishRecords(updates, done)
+}
 
 // CountWork implements offload.Node.
 func (w wiring) CountWork() int { return w.sessions.SessionCount() + int(w.moveCount) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
+	"github.com/bivane/fabric/internal/consensus/migration"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -54,9 +55,9 @@ func (c *closedSweep) EndPass() {
 
 // VisitReplica implements catalog.SweepHandler.
 func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
-	downDuration, rank := c.inspectMembers(key, state)
+	downDuration, rank := c.inspectMembers(key, state.ReplicaId, state.Record)
 	c.isRetryDue = c.isRetryDue || downDuration > 0 || catalog.HasPendingWork(state) || c.repairer.differsFromTarget(key, state.Record.Configuration)
-	if c.needsOwner(key, state, downDuration, rank) {
+	if !c.repairer.Engine.Catalog().IsClaimed(key) && c.needsOwner(key, state, downDuration, rank) {
 		c.mover.addGroup(key, done)
 	} else {
 		done()
@@ -69,15 +70,33 @@ func (c *closedSweep) needsOwner(key string, state *wire.ReplicaState, downDurat
 	if replica := r.Engine.Find(key); replica != nil && replica.IsBackground() && replica.HasLiveLeader() && replica.ConfigurationAge() < replacementTimeout {
 		return false // The group is in a batch.
 	}
-	isRanked := downDuration >= timeouts.ClosedRepair+time.Duration(rank)*rankDelay &&
-		(rank == 0 || !r.Links.GetPeer(location.Owner(state.Record)).IsBusy())
+	isRanked := downDuration >= timeouts.ClosedRepair+time.Duration(rank)*rankDelay && (rank == 0 || !c.hasActiveVoter(state.Record))
 	// The drainSweep has the groups of a draining node repaired.
 	return (isRanked || catalog.HasPendingWork(state)) && !r.isDraining() && location.HasQuorum(state.Record.Configuration, r.isReachable)
 }
 
+// hasActiveVoter reports whether the owner of record is busy, or any other voter is leading batches. Its sweep will then reach the group.
+func (c *closedSweep) hasActiveVoter(record *wire.Record) bool {
+	r := c.repairer
+	return r.Links.GetPeer(location.Owner(record)).IsBusy() || slices.ContainsFunc(record.Configuration.Members, func(member *wire.Member) bool {
+		age, hasLed := r.Migrator.GetLastBatchAge(r.Links.GetPeer(member.Node))
+		return hasLed && age < replacementTimeout
+	})
+}
+
+// planMove implements closedHandler. A replica of a later rank wakes the owner, so that the document stays with that.
+func (c *closedSweep) planMove(replica *replication.ClosedReplica) (plan migration.Plan, canLead bool) {
+	r := c.repairer
+	if _, rank := c.inspectMembers(replica.Key(), replica.ID(), replica.Record()); rank > 0 || !r.needsRepair(replica) {
+		return plan, false
+	}
+	voters := r.chooseVoters(replica)
+	return r.planRepair(replica, voters), voters != nil
+}
+
 // isDue implements closedHandler.
 func (c *closedSweep) isDue(key string, state *wire.ReplicaState) bool {
-	downDuration, rank := c.inspectMembers(key, state)
+	downDuration, rank := c.inspectMembers(key, state.ReplicaId, state.Record)
 	return c.needsOwner(key, state, downDuration, rank)
 }
 
@@ -102,12 +121,12 @@ func (r *Repairer) isUnreachable(node *wire.Node) bool {
 }
 
 // inspectMembers returns the longest absence of a voter, and this replica's rank among the others.
-func (c *closedSweep) inspectMembers(key string, state *wire.ReplicaState) (downDuration time.Duration, rank int) {
+func (c *closedSweep) inspectMembers(key string, replicaID uint64, record *wire.Record) (downDuration time.Duration, rank int) {
 	availableCount := 0
-	for _, member := range location.RankMembers(state.Record) {
+	for _, member := range location.RankMembers(record) {
 		peer := c.repairer.Links.GetPeer(member.Node)
 		switch {
-		case member.ReplicaId == state.ReplicaId:
+		case member.ReplicaId == replicaID:
 			rank = availableCount
 		case c.repairer.Membership.IsLost(member.Node):
 			downDuration = max(downDuration, timeouts.ClosedRepair, peer.DownDuration())
@@ -117,11 +136,11 @@ func (c *closedSweep) inspectMembers(key string, state *wire.ReplicaState) (down
 			downDuration = max(downDuration, peer.DownDuration(), time.Nanosecond)
 		}
 	}
-	if !c.repairer.isReachable(location.FindMember(state.Record.Configuration, state.Record.OwnerId)) {
+	if !c.repairer.isReachable(location.FindMember(record.Configuration, record.OwnerId)) {
 		// The key rotates the ranks, so that the remaining replicas share the lost owner's groups.
 		rank = int((location.Position(key) + uint64(rank)) % uint64(availableCount+1))
 	}
-	if r := c.repairer; r.needsResize(key, state.Record.Configuration) {
+	if r := c.repairer; r.needsResize(key, record.Configuration) {
 		// The replicas start in order of rank, as for a voter that has just been declared lost.
 		downDuration = max(downDuration, timeouts.ClosedRepair+r.Env.Clock.Now()-r.target.changedAt)
 	}

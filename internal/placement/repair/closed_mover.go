@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/migration"
@@ -10,8 +11,10 @@ import (
 )
 
 const (
-	// maxClosedMoveCount bounds the closed groups that one sweep has loaded, and whose moves have not ended.
-	maxClosedMoveCount = 4 * migration.BatchSize
+	// maxClosedMoveCount bounds the closed groups of one sweep whose moves have started and not ended.
+	maxClosedMoveCount = 8 * migration.BatchSize
+	// batchedMoveCost is the CPU time of a move without a load at its leader.
+	batchedMoveCost = 100 * time.Microsecond
 	// registrationTimeout is how long such a move counts while it waits only for its home shard.
 	registrationTimeout = 500 * time.Millisecond
 )
@@ -20,27 +23,76 @@ const (
 type closedHandler interface {
 	// isDue reports whether the group still needs an owner.
 	isDue(key string, state *wire.ReplicaState) bool
+	// planMove returns the move that replica leads without a load, or false if the group needs an owner first.
+	planMove(replica *replication.ClosedReplica) (plan migration.Plan, canLead bool)
 	// startMove runs after the search for an owner, which replica need not have won. It calls done once or more.
 	startMove(replica *replication.Replica, done func())
 }
 
-// closedMover finds owners for the closed groups of a sweep, and starts their moves in the background. The migrator forms
-// batches of those. A sweep runs in ring order, so the registrations of a batch share a few commits of home shards.
+// closedMover moves the closed groups of a sweep, in the migrator's batches if it can. For any other, it finds an owner and starts
+// an ordinary move in the background. A sweep runs in ring order, so registrations share a few commits of home shards.
 type closedMover struct {
 	repairer *Repairer
 	handler  closedHandler
 	class    admission.Class
-	// cost is the CPU time of one group's election and move at this node.
+	// cost is the CPU time of the election and the move of a loaded group at this node.
 	cost time.Duration
-	// steps has one function for each group that waits for the scheduler.
-	steps []func()
+	// steps has one element for each group that waits for the scheduler.
+	steps []closedStep
+}
+
+type closedStep struct {
+	cost time.Duration
+	run  func()
 }
 
 // addGroup calls done once, when the move of key has ended or has turned out to be needless.
 func (m *closedMover) addGroup(key string, done func()) {
+	m.deferStep(batchedMoveCost, func() {
+		switch {
+		case !m.isDue(key):
+			done()
+		case !m.startBatchedMove(key, done):
+			m.loadGroup(key, m.isDue, done)
+		}
+	})
+}
+
+// startBatchedMove reports whether it has started the move.
+func (m *closedMover) startBatchedMove(key string, done func()) bool {
 	r := m.repairer
-	m.deferStep(func() {
-		replica := m.loadIfDue(key)
+	replica := r.Engine.ClaimClosed(key)
+	if replica == nil {
+		return false
+	}
+	plan, canLead := m.handler.planMove(replica)
+	if canLead && r.Migrator.MoveClosed(replica, plan, func(err error) {
+		switch {
+		case errors.Is(err, migration.ErrUnfinished):
+			m.loadGroup(key, m.isStoredAndUnqueued, done)
+		case err != nil:
+			m.loadGroup(key, m.isDue, done)
+		case plan.Priority.GetRepair():
+			r.completedCount++
+			done()
+		default:
+			done()
+		}
+	}) {
+		return true
+	}
+	replica.Release()
+	return false
+}
+
+// loadGroup starts an ordinary move, if isNeeded holds when the scheduler runs its step.
+func (m *closedMover) loadGroup(key string, isNeeded func(key string) bool, done func()) {
+	r := m.repairer
+	m.deferStep(m.cost, func() {
+		var replica *replication.Replica
+		if isNeeded(key) {
+			replica = r.Engine.Load(key)
+		}
 		if replica == nil {
 			done()
 			return
@@ -59,26 +111,27 @@ func (m *closedMover) addGroup(key string, done func()) {
 
 // deferStep passes the scheduler one step at a time. That runs the steps of a class in order, so a whole window of them
 // would delay each batch of repairs of open documents.
-func (m *closedMover) deferStep(step func()) {
-	if m.steps = append(m.steps, step); len(m.steps) == 1 {
-		m.repairer.Env.Admission.Defer(m.class, m.cost, m.runStep)
+func (m *closedMover) deferStep(cost time.Duration, run func()) {
+	if m.steps = append(m.steps, closedStep{cost, run}); len(m.steps) == 1 {
+		m.repairer.Env.Admission.Defer(m.class, cost, m.runStep)
 	}
 }
 
 func (m *closedMover) runStep() {
-	m.steps[0]()
-	if m.steps[0], m.steps = nil, m.steps[1:]; len(m.steps) > 0 {
-		m.repairer.Env.Admission.Defer(m.class, m.cost, m.runStep)
+	m.steps[0].run()
+	if m.steps[0], m.steps = (closedStep{}), m.steps[1:]; len(m.steps) > 0 {
+		m.repairer.Env.Admission.Defer(m.class, m.steps[0].cost, m.runStep)
 	}
 }
 
-// loadIfDue returns nil also for a group whose repair is queued.
-func (m *closedMover) loadIfDue(key string) *replication.Replica {
+// isStoredAndUnqueued reports whether the node has a replica of key that waits in no queue or batch.
+func (m *closedMover) isStoredAndUnqueued(key string) bool {
 	r := m.repairer
-	if state := r.Engine.Catalog().FindState(key); state == nil || r.isQueued[r.Engine.Find(key)] || !m.handler.isDue(key, state) {
-		return nil
-	}
-	return r.Engine.Load(key)
+	return r.Engine.Catalog().HasState(key) && !r.Engine.Catalog().IsClaimed(key) && !r.isQueued[r.Engine.Find(key)]
+}
+
+func (m *closedMover) isDue(key string) bool {
+	return m.isStoredAndUnqueued(key) && m.handler.isDue(key, m.repairer.Engine.Catalog().FindState(key))
 }
 
 // runOnce returns a function that calls work only the first time.

@@ -13,7 +13,7 @@ const maxCopyHolders = 2
 
 // recordDisplacement returns the migration.Plan.Configure of a repair or a return. It remembers where a document
 // belongs, and lets the nodes that it leaves keep their entries, because the next outage or return will need them.
-func (r *Repairer) recordDisplacement(replica *replication.Replica) func(next *wire.Configuration) {
+func (r *Repairer) recordDisplacement(replica replication.View) func(next *wire.Configuration) {
 	return func(next *wire.Configuration) {
 		if location.IsShardKey(replica.Key()) {
 			return

@@ -33,7 +33,7 @@ type jobLimits struct {
 
 var limitsByKind = [jobKindCount]jobLimits{
 	jobRepair:     {admission.Repair, repairCost, startBatchSize, maxActiveCount, 1},
-	jobIdleRepair: {admission.Repair, closedRepairCost, startBatchSize, maxClosedMoveCount, location.ShardCount},
+	jobIdleRepair: {admission.Repair, closedRepairCost, startBatchSize, maxClosedMoveCount / 2, location.ShardCount},
 	jobRelocation: {admission.Background, departureCost, 1, maxRelocationCount, 1},
 }
 

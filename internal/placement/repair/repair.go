@@ -269,10 +269,14 @@ func (r *Repairer) replaceMembers(replica *replication.Replica, releaseSlot func
 		releaseSlot()
 	} else {
 		replica.EnterBackground()
-		r.moveTo(replica, migration.Plan{
-			Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
-			Configure: r.recordDisplacement(replica),
-		}, releaseSlot)
+		r.moveTo(replica, r.planRepair(replica, voters), releaseSlot)
+	}
+}
+
+func (r *Repairer) planRepair(replica replication.View, voters []*wire.Node) migration.Plan {
+	return migration.Plan{
+		Voters: voters, Priority: &wire.Priority{Repair: true}, IsObsolete: func() bool { return !r.needsRepair(replica) },
+		Configure: r.recordDisplacement(replica),
 	}
 }
 

@@ -37,7 +37,7 @@ func (s *returnSweep) EndPass() {
 }
 
 func (s *returnSweep) handleUnload(key string, state *wire.ReplicaState) {
-	if s.prepareReturn(key, state) != nil {
+	if s.prepareReturn(key, state.ReplicaId, state.Record) != nil {
 		s.sweep.RequestPass(sweepRetryDelay)
 	}
 }
@@ -54,13 +54,20 @@ func (s *returnSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 // isDue implements closedHandler.
 func (s *returnSweep) isDue(key string, state *wire.ReplicaState) bool {
 	r := s.repairer
-	if replica := r.Engine.Find(key); replica != nil && replica.IsOpen() || s.prepareReturn(key, state) == nil {
+	if replica := r.Engine.Find(key); replica != nil && replica.IsOpen() || s.prepareReturn(key, state.ReplicaId, state.Record) == nil {
 		return false
 	}
 	if r.hasWaitingRepairs() {
 		s.sweep.RequestPass(rebalanceDelay)
 	}
 	return !r.hasWaitingRepairs()
+}
+
+// planMove implements closedHandler.
+func (s *returnSweep) planMove(replica *replication.ClosedReplica) (plan migration.Plan, canLead bool) {
+	r := s.repairer
+	voters := s.prepareReturn(replica.Key(), replica.ID(), replica.Record())
+	return migration.Plan{Voters: voters, Configure: r.recordDisplacement(replica)}, voters != nil && !r.needsRepair(replica)
 }
 
 // startMove implements closedHandler.
@@ -75,7 +82,7 @@ func (s *returnSweep) startMove(replica *replication.Replica, done func()) {
 	if !r.Migrator.CanMove(replica) || r.needsRepair(replica) {
 		r.HandleOwnerChange(replica)
 		finish(migration.ErrBusy)
-	} else if voters := s.prepareReturn(replica.Key(), r.Engine.Catalog().FindState(replica.Key())); voters == nil {
+	} else if voters := s.prepareReturn(replica.Key(), replica.ID(), replica.Record()); voters == nil {
 		done()
 	} else {
 		r.Migrator.Move(replica, migration.Plan{Voters: voters, Configure: r.recordDisplacement(replica)}, finish)
@@ -84,15 +91,15 @@ func (s *returnSweep) startMove(replica *replication.Replica, done func()) {
 
 // prepareReturn returns voters that are nearer to the document's home, the next owner first. Otherwise it
 // returns nil, and arranges a pass for the time when there may be some.
-func (s *returnSweep) prepareReturn(key string, state *wire.ReplicaState) (voters []*wire.Node) {
-	r, configuration := s.repairer, state.Record.Configuration
-	if state.Record.OwnerId != state.ReplicaId || !r.isDisplaced(state.Record) || location.IsMoving(configuration) || configuration.Deleted {
+func (s *returnSweep) prepareReturn(key string, replicaID uint64, record *wire.Record) (voters []*wire.Node) {
+	r, configuration := s.repairer, record.Configuration
+	if record.OwnerId != replicaID || !r.isDisplaced(record) || location.IsMoving(configuration) || configuration.Deleted {
 		return nil
 	}
 	isNearer := false
 	for index, site := range configuration.HomeSites {
 		if member := findMemberAt(configuration, site); member != nil {
-			voters, isNearer = append(voters, member.Node), isNearer || index == 0 && member.ReplicaId != state.ReplicaId
+			voters, isNearer = append(voters, member.Node), isNearer || index == 0 && member.ReplicaId != replicaID
 		} else if host := s.sites.awaitHost(site, location.Group{Key: key, Residency: configuration.Residency}); host != nil {
 			voters, isNearer = append(voters, host), true
 		}

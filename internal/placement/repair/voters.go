@@ -10,17 +10,17 @@ import (
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
-func (r *Repairer) needsRepair(replica *replication.Replica) bool {
+func (r *Repairer) needsRepair(replica replication.View) bool {
 	return location.HasSingleVoter(replica.Configuration()) || r.needsResize(replica.Key(), replica.Configuration()) ||
 		slices.ContainsFunc(replica.Configuration().Members, func(member *wire.Member) bool { return r.needsReplacement(replica, member) })
 }
 
-func (r *Repairer) needsReplacement(replica *replication.Replica, member *wire.Member) bool {
+func (r *Repairer) needsReplacement(replica replication.View, member *wire.Member) bool {
 	return r.isRetiring(replica, member) || r.hasFailed(replica, member)
 }
 
 // hasFailed also schedules the next review while member is down.
-func (r *Repairer) hasFailed(replica *replication.Replica, member *wire.Member) bool {
+func (r *Repairer) hasFailed(replica replication.View, member *wire.Member) bool {
 	status := replica.MemberStatus(member.ReplicaId)
 	if status.IsLost {
 		return true
@@ -34,7 +34,7 @@ func (r *Repairer) hasFailed(replica *replication.Replica, member *wire.Member) 
 
 // chooseVoters returns the voters of the repaired group, its owner first. It returns nil if they would
 // be the present ones, or if too few nodes can host them.
-func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
+func (r *Repairer) chooseVoters(replica replication.View) []*wire.Node {
 	presentCount, voterCount := location.CountVoters(replica.Configuration()), r.countRequiredVoters(replica.Key(), replica.Configuration())
 	var kept []*wire.Node
 	for _, member := range location.RankMembers(replica.Record()) {
@@ -67,7 +67,7 @@ func (r *Repairer) chooseVoters(replica *replication.Replica) []*wire.Node {
 
 // addAbsentVoters extends voters with those that are only down, and whose failure domains have no other. Such a voter
 // keeps its position until another domain can take it, so that its absence does not prevent the repair of the others.
-func (r *Repairer) addAbsentVoters(replica *replication.Replica, voters []*wire.Node) []*wire.Node {
+func (r *Repairer) addAbsentVoters(replica replication.View, voters []*wire.Node) []*wire.Node {
 	for _, member := range location.RankMembers(replica.Record()) {
 		isInDomain := func(voter *wire.Node) bool { return voter.FailureDomain == member.Node.FailureDomain }
 		if !replica.MemberStatus(member.ReplicaId).IsLost && !r.isRetiring(replica, member) && !slices.ContainsFunc(voters, isInDomain) {
@@ -79,7 +79,7 @@ func (r *Repairer) addAbsentVoters(replica *replication.Replica, voters []*wire.
 
 // listCandidateSites returns the sites for new voters, the best first. A document's replica stays at its
 // site if another node there can take it. Next come its home sites, and the sites that have retained a copy.
-func (r *Repairer) listCandidateSites(replica *replication.Replica) (sites []*overlay.Site) {
+func (r *Repairer) listCandidateSites(replica replication.View) (sites []*overlay.Site) {
 	nearby := r.Placer.ListNearbySites(replica.Group())
 	if location.IsShardKey(replica.Key()) {
 		return slices.Concat(nearby[:1], r.Overlay.RingNeighbours(), nearby[1:])
@@ -117,7 +117,7 @@ func (r *Repairer) countRequiredVoters(key string, configuration *wire.Configura
 
 // keepsFaultTolerance reports whether voters give a document its present quorum size, and either more replicas or
 // one in each failure domain that has one now. A replica that is only down counts, because it may return.
-func (r *Repairer) keepsFaultTolerance(replica *replication.Replica, voters []*wire.Node) bool {
+func (r *Repairer) keepsFaultTolerance(replica replication.View, voters []*wire.Node) bool {
 	voterCount, survivorCount, keepsDomains := len(voters), 0, true
 	for _, member := range location.RankMembers(replica.Record()) {
 		if !replica.MemberStatus(member.ReplicaId).IsLost && !r.Membership.IsLost(member.Node) {
@@ -132,7 +132,7 @@ func (r *Repairer) keepsFaultTolerance(replica *replication.Replica, voters []*w
 
 // canShrink reports whether the group may continue with a smaller quorum. Only a home shard does, and only
 // when an operator leaves too few failure domains, not while a remaining one is full.
-func (r *Repairer) canShrink(replica *replication.Replica, voters []*wire.Node) bool {
+func (r *Repairer) canShrink(replica replication.View, voters []*wire.Node) bool {
 	constraints := r.Placer.GetConstraints(replica.Group())
 	for _, site := range r.Overlay.KnownSites() {
 		isUsed := slices.ContainsFunc(voters, func(voter *wire.Node) bool { return voter.FailureDomain == site.FailureDomain() })
@@ -148,7 +148,7 @@ func (r *Repairer) canShrink(replica *replication.Replica, voters []*wire.Node) 
 }
 
 // isRetiring reports whether an operator is taking the node of member out of the cluster, or its disk is too full for the document.
-func (r *Repairer) isRetiring(replica *replication.Replica, member *wire.Member) bool {
+func (r *Repairer) isRetiring(replica replication.View, member *wire.Member) bool {
 	status := replica.MemberStatus(member.ReplicaId)
 	return status.IsDraining || status.Peer.IsSelf() && r.isDraining() || r.Membership.IsLost(member.Node) || replica.ShouldLeaveDisk(status.Peer)
 }

@@ -32,6 +32,8 @@ type bootHistory struct {
 	// share a call if the address of one peer now reaches another.
 	queries         map[namedCall][]*wire.QueryBatch
 	receivedQueries map[call]*wire.QueryBatch
+	// closedResponses holds what accepting each item of an unanswered ClosedStep means.
+	closedResponses map[call][]keyedResponse
 	// arrivals holds the received requests by their operation, which a forward shares.
 	arrivals map[any]*wire.Request
 }
@@ -77,8 +79,8 @@ func newBootHistory(monitor *Monitor, node *world.Node, env *host.Environment) *
 	b := &bootHistory{
 		Store: env.Disk.Store, written: node.Disk.Written(), number: len(monitor.bootLossCounts), monitor: monitor, node: node, env: env,
 		replicas: map[replicaName]*replicaHistory{}, arrivals: map[any]*wire.Request{}, storedByPosition: map[uint64]storedReplica{},
-		undeliveredQueries: map[uint64][]*wire.QueryBatch{},
-		queries:            map[namedCall][]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
+		undeliveredQueries: map[uint64][]*wire.QueryBatch{}, closedResponses: map[call][]keyedResponse{},
+		queries: map[namedCall][]*wire.QueryBatch{}, receivedQueries: map[call]*wire.QueryBatch{},
 	}
 	for _, table := range []disk.Table{disk.TableDormant, disk.TableReplicaState} {
 		start, end := table.Bounds()

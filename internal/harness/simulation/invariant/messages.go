@@ -24,6 +24,10 @@ func (m *Monitor) CheckSentMessage(from, to *world.Node, message *wire.Message) 
 	case *wire.Message_Raft:
 		boot.noteCampaign(message.Key, body.Raft)
 		boot.checkRaftMessage(message.Key, body.Raft)
+	case *wire.Message_ClosedStep:
+		boot.checkClosedStep(body.ClosedStep)
+	case *wire.Message_ClosedStepResult:
+		boot.checkClosedStepResult(call{to, message.ReplyTo}, body.ClosedStepResult)
 	case *wire.Message_Request:
 		boot.checkForward(message.Key, body.Request)
 	case *wire.Message_QueryBatch:
@@ -51,6 +55,9 @@ func (m *Monitor) NoteReceivedMessage(from, to *world.Node, message *wire.Messag
 		if replica != nil && replica.candidates != nil && replica.candidates[request.From].IsBefore(last) {
 			replica.candidates[request.From] = last
 		}
+	}
+	if step := message.GetClosedStep(); step != nil {
+		boot.noteClosedStep(call{from, message.CallId}, step)
 	}
 	if batch := message.GetQueryBatch(); batch != nil {
 		m.boots[from].noteQueryDelivery(namedCall{to.Self.Name, message.CallId}, batch)

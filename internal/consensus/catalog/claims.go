@@ -1,0 +1,58 @@
+package catalog
+
+import "github.com/bivane/fabric/internal/format/wire"
+
+// Claim lets its holder change a closed replica over several turns without loading it. It blocks nothing: any other write,
+// a load or a deletion of the replica revokes it, and the holder then stops. So does an answer to a peer's survey or fingerprint,
+// after which no step may rest on a message that arrived earlier (rule 9 of docs/internals/consensus.md).
+type Claim struct {
+	// State equals the stored state while the claim is valid, except between a change by the holder and its WriteClaimed.
+	State *wire.ReplicaState
+	// Hash is that of the replica's fingerprint when it was claimed.
+	Hash      uint64
+	IsRevoked bool
+}
+
+// ClaimState returns a claim on the replica of key. It returns nil unless that is closed, has a fingerprint, has recovered and is unclaimed.
+func (c *Catalog) ClaimState(key string) *Claim {
+	found := c.entries.findEntry(key)
+	if found == nil || found.hash == 0 || found.hasFlag(flagPinned|flagRecovering) || c.IsClaimed(key) {
+		return nil
+	}
+	state := c.cache.states[key]
+	if delete(c.cache.states, key); state == nil {
+		state = c.decodeEntry(found)
+	}
+	claim := c.ClaimCreated(key, state)
+	claim.Hash = found.hash
+	return claim
+}
+
+// ClaimCreated returns a claim on the replica that CreateState has just added with state.
+func (c *Catalog) ClaimCreated(key string, state *wire.ReplicaState) *Claim {
+	claim := &Claim{State: state}
+	if c.claims == nil {
+		c.claims = map[string]*Claim{}
+	}
+	c.claims[key] = claim
+	return claim
+}
+
+// IsClaimed reports whether the replica of key has a valid claim.
+func (c *Catalog) IsClaimed(key string) bool { return c.claims[key] != nil }
+
+// WriteClaimed stores the state of the valid claim on key.
+func (c *Catalog) WriteClaimed(key string, claim *Claim) {
+	delete(c.cache.states, key)
+	c.writeEntry(key, claim.State)
+}
+
+// RevokeClaim ends the claim on the replica of key, if there is one.
+func (c *Catalog) RevokeClaim(key string) {
+	if claim := c.claims[key]; claim != nil {
+		claim.IsRevoked = true
+		if delete(c.claims, key); len(c.claims) == 0 {
+			c.claims = nil
+		}
+	}
+}
