@@ -29,7 +29,7 @@ const (
 	// TableLazyEntry is TableClusterEntry for the entries that spread lazily.
 	TableLazyEntry Table = 'b'
 	// TableRevocation is TableClusterEntry for the revocations of tokens.
-	TableRevocation Table = 'v'
+	TableRevocation Table = 'V'
 	// TableQuarantined maps a storage ID and a group key to the ReplicaState of a replica with damaged data.
 	// Without it, a node cannot tell which of its data it must keep.
 	TableQuarantined Table = 'Q'
