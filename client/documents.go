@@ -70,21 +70,21 @@ func (c *Client) readPages(ctx context.Context, documentID string, options ReadO
 
 // Create creates a document if it does not exist. After a retry, created may be false although this
 // call created it.
-func (c *Client) Create(ctx context.Context, documentID string) (created bool, err error) {
+func (c *Client) Create(ctx context.Context, documentID string, options ...CreateOption) (created bool, err error) {
 	create := &protocol.Request_Create{Create: &protocol.Create{}}
-	response, _, err := c.sendRequest(ctx, &protocol.Request{DocumentId: documentID, Operation: create})
+	response, _, err := c.sendRequest(ctx, applyCreateOptions(&protocol.Request{DocumentId: documentID, Operation: create}, options))
 	return response.GetCreated(), err
 }
 
 // CreateWithPrefix creates a document whose generated ID starts with prefix, which is faster than Create.
 // Config.Token is called with prefix. A retry may leave an empty document behind.
-func (c *Client) CreateWithPrefix(ctx context.Context, prefix string) (documentID string, err error) {
+func (c *Client) CreateWithPrefix(ctx context.Context, prefix string, options ...CreateOption) (documentID string, err error) {
 	if failure := protocol.ValidateIDPrefix(prefix); failure != nil {
 		return "", failure
 	}
 	create := &protocol.Request_Create{Create: &protocol.Create{GeneratesId: new(true)}}
 	err = c.retryAttempts(ctx, prefix, func(conn *connection, token string) error {
-		response, err := conn.exchangeRequest(ctx, &protocol.Request{DocumentId: prefix, Token: token, Operation: create})
+		response, err := conn.exchangeRequest(ctx, applyCreateOptions(&protocol.Request{DocumentId: prefix, Token: token, Operation: create}, options))
 		documentID = response.GetDocumentId()
 		return err
 	})

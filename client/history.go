@@ -34,6 +34,8 @@ func (c *Client) ReadVersion(ctx context.Context, documentID string, seq uint64)
 type CopyOptions struct {
 	// AtSeq is nil for the present content. An earlier version needs the permission "history".
 	AtSeq *uint64
+	// Residency is the label of WithResidency. The copy of a document with a label has that label.
+	Residency string
 }
 
 // Copy creates documentID with the content of sourceID, atomically. created is false if an earlier attempt or call has
@@ -52,7 +54,9 @@ func (c *Client) Copy(ctx context.Context, sourceID, documentID string, options 
 		if failure := protocol.ValidateTokenSize(operation.SourceToken); failure != nil {
 			return failure
 		}
-		response, err := conn.exchangeRequest(ctx, &protocol.Request{DocumentId: documentID, Token: token, Operation: &protocol.Request_Copy{Copy: operation}})
+		response, err := conn.exchangeRequest(ctx, &protocol.Request{
+			DocumentId: documentID, Token: token, Residency: encodeResidency(options.Residency), Operation: &protocol.Request_Copy{Copy: operation},
+		})
 		created = response.GetCreated()
 		return err
 	})

@@ -19,6 +19,8 @@ type SessionOptions struct {
 	NextClientSeq uint64
 	// ReadOnly opens a viewer, which neither creates the document nor pulls it toward its site.
 	ReadOnly bool
+	// Residency is the label of WithResidency, for an editor.
+	Residency string
 	// Hidden is the initial state of Session.SetHidden.
 	Hidden bool
 	// After is the last seq that the application already has.
@@ -236,7 +238,7 @@ func (s *Session) sendOpen() {
 	open := &protocol.Open{
 		DocumentId: s.documentID, ClientId: s.options.ClientID, Editor: !s.options.ReadOnly, Token: s.token,
 		After: s.options.After, HistoryId: s.options.HistoryID, SkipHistory: s.options.SkipHistory,
-		RouteToken: s.options.RouteToken, SuspectedSite: s.client.getSuspectedSite(),
+		RouteToken: s.options.RouteToken, SuspectedSite: s.client.getSuspectedSite(), Residency: encodeResidency(s.options.Residency),
 	}
 	if len(s.queue.edits) > 0 {
 		open.HasEdits = new(true)

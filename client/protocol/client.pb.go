@@ -1298,7 +1298,9 @@ type Open struct {
 	// An Append follows at once. A busy node then admits the Open with the priority of an edit.
 	HasEdits *bool `protobuf:"varint,29,opt,name=has_edits,json=hasEdits,proto3,oneof" json:"has_edits,omitempty"`
 	// The client is searching for a nearer site. For 3 s the session does not pull the document toward this one.
-	Provisional   *bool `protobuf:"varint,30,opt,name=provisional,proto3,oneof" json:"provisional,omitempty"`
+	Provisional *bool `protobuf:"varint,30,opt,name=provisional,proto3,oneof" json:"provisional,omitempty"`
+	// See Request.residency. It requires editor.
+	Residency     *string `protobuf:"bytes,500,opt,name=residency,proto3,oneof" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1436,6 +1438,13 @@ func (x *Open) GetProvisional() bool {
 		return *x.Provisional
 	}
 	return false
+}
+
+func (x *Open) GetResidency() string {
+	if x != nil && x.Residency != nil {
+		return *x.Residency
+	}
+	return ""
 }
 
 // Opened is the result of a linearizable read. The session is current when its pages reach seq.
@@ -2499,6 +2508,9 @@ type Request struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	DocumentId string                 `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
 	Token      string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// For create, copy and store_yjs_update: a new document stays at the nodes with this label. One that exists without it,
+	// or a token with another, gets "residency_conflict".
+	Residency *string `protobuf:"bytes,500,opt,name=residency,proto3,oneof" json:"residency,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Read
@@ -2558,6 +2570,13 @@ func (x *Request) GetDocumentId() string {
 func (x *Request) GetToken() string {
 	if x != nil {
 		return x.Token
+	}
+	return ""
+}
+
+func (x *Request) GetResidency() string {
+	if x != nil && x.Residency != nil {
+		return *x.Residency
 	}
 	return ""
 }
@@ -3984,6 +4003,8 @@ type Location struct {
 	FenceCount uint64 `protobuf:"varint,7,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
 	// Identifies the stored snapshot, for the HTTP parameter of this name. Unset if the node lacks that parameter.
 	SnapshotIndex *uint64 `protobuf:"varint,8,opt,name=snapshot_index,json=snapshotIndex,proto3,oneof" json:"snapshot_index,omitempty"`
+	// The label of every node with a replica, if the document has one.
+	Residency     *string `protobuf:"bytes,500,opt,name=residency,proto3,oneof" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4072,6 +4093,13 @@ func (x *Location) GetSnapshotIndex() uint64 {
 		return *x.SnapshotIndex
 	}
 	return 0
+}
+
+func (x *Location) GetResidency() string {
+	if x != nil && x.Residency != nil {
+		return *x.Residency
+	}
+	return ""
 }
 
 // Replica is one voting copy of a document.
@@ -4537,7 +4565,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x12max_presence_bytes\x18\x03 \x01(\rR\x10maxPresenceBytes\x12!\n" +
 	"\fmax_sessions\x18\x04 \x01(\rR\vmaxSessions\x128\n" +
 	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\x12\"\n" +
-	"\fmax_requests\x18\x98\x02 \x01(\rR\vmaxRequests\"\xbd\x04\n" +
+	"\fmax_requests\x18\x98\x02 \x01(\rR\vmaxRequests\"\xef\x04\n" +
 	"\x04Open\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +
@@ -4556,14 +4584,17 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x06hidden\x18\x16 \x01(\bH\x02R\x06hidden\x88\x01\x01\x12-\n" +
 	"\x10yjs_state_vector\x18\x17 \x01(\fH\x03R\x0eyjsStateVector\x88\x01\x01\x12 \n" +
 	"\thas_edits\x18\x1d \x01(\bH\x04R\bhasEdits\x88\x01\x01\x12%\n" +
-	"\vprovisional\x18\x1e \x01(\bH\x05R\vprovisional\x88\x01\x01B\x06\n" +
+	"\vprovisional\x18\x1e \x01(\bH\x05R\vprovisional\x88\x01\x01\x12\"\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tH\x06R\tresidency\x88\x01\x01B\x06\n" +
 	"\x04_yjsB\x0f\n" +
 	"\r_keep_deletedB\t\n" +
 	"\a_hiddenB\x13\n" +
 	"\x11_yjs_state_vectorB\f\n" +
 	"\n" +
 	"_has_editsB\x0e\n" +
-	"\f_provisional\"\xae\x01\n" +
+	"\f_provisionalB\f\n" +
+	"\n" +
+	"_residency\"\xae\x01\n" +
 	"\x06Opened\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4642,11 +4673,12 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\rTokenExpiring\"$\n" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\a\n" +
-	"\x05Close\"\xa7\x06\n" +
+	"\x05Close\"\xd9\x06\n" +
 	"\aRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\x12,\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\"\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tH\x01R\tresidency\x88\x01\x01\x12,\n" +
 	"\x04read\x18\x03 \x01(\v2\x16.bivane.client.v1.ReadH\x00R\x04read\x122\n" +
 	"\x06create\x18\x04 \x01(\v2\x18.bivane.client.v1.CreateH\x00R\x06create\x122\n" +
 	"\x06locate\x18\x05 \x01(\v2\x18.bivane.client.v1.LocateH\x00R\x06locate\x12,\n" +
@@ -4659,7 +4691,9 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\rlist_versions\x18\xd4\x02 \x01(\v2\x1e.bivane.client.v1.ListVersionsH\x00R\flistVersions\x12-\n" +
 	"\x04copy\x18\xd5\x02 \x01(\v2\x16.bivane.client.v1.CopyH\x00R\x04copy\x123\n" +
 	"\x06revoke\x18\x88\x04 \x01(\v2\x18.bivane.client.v1.RevokeH\x00R\x06revokeB\v\n" +
-	"\toperation\"\"\n" +
+	"\toperationB\f\n" +
+	"\n" +
+	"_residency\"\"\n" +
 	"\x06Revoke\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\";\n" +
 	"\rListDocuments\x12\x14\n" +
@@ -4753,7 +4787,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"changePage\x12A\n" +
 	"\fversion_page\x18\xd4\x02 \x01(\v2\x1d.bivane.client.v1.VersionPageR\vversionPageB\x06\n" +
 	"\x04_seqB\x0e\n" +
-	"\f_document_id\"\x98\x02\n" +
+	"\f_document_id\"\xca\x02\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -4764,8 +4798,11 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vfence_count\x18\a \x01(\x04R\n" +
 	"fenceCount\x12*\n" +
-	"\x0esnapshot_index\x18\b \x01(\x04H\x00R\rsnapshotIndex\x88\x01\x01B\x11\n" +
-	"\x0f_snapshot_index\"h\n" +
+	"\x0esnapshot_index\x18\b \x01(\x04H\x00R\rsnapshotIndex\x88\x01\x01\x12\"\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tH\x01R\tresidency\x88\x01\x01B\x11\n" +
+	"\x0f_snapshot_indexB\f\n" +
+	"\n" +
+	"_residency\"h\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12%\n" +

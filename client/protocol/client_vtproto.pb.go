@@ -597,6 +597,10 @@ func (m *Open) CloneVT() *Open {
 		tmpVal := *rhs
 		r.Provisional = &tmpVal
 	}
+	if rhs := m.Residency; rhs != nil {
+		tmpVal := *rhs
+		r.Residency = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -985,6 +989,10 @@ func (m *Request) CloneVT() *Request {
 	r := new(Request)
 	r.DocumentId = m.DocumentId
 	r.Token = m.Token
+	if rhs := m.Residency; rhs != nil {
+		tmpVal := *rhs
+		r.Residency = &tmpVal
+	}
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isRequest_Operation }).CloneVT()
 	}
@@ -1555,6 +1563,10 @@ func (m *Location) CloneVT() *Location {
 	if rhs := m.SnapshotIndex; rhs != nil {
 		tmpVal := *rhs
 		r.SnapshotIndex = &tmpVal
+	}
+	if rhs := m.Residency; rhs != nil {
+		tmpVal := *rhs
+		r.Residency = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2873,6 +2885,15 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Residency != nil {
+		i -= len(*m.Residency)
+		copy(dAtA[i:], *m.Residency)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Residency)))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.Provisional != nil {
 		i--
 		if *m.Provisional {
@@ -3942,6 +3963,15 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Residency != nil {
+		i -= len(*m.Residency)
+		copy(dAtA[i:], *m.Residency)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Residency)))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.Token) > 0 {
 		i -= len(m.Token)
@@ -5300,6 +5330,15 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Residency != nil {
+		i -= len(*m.Residency)
+		copy(dAtA[i:], *m.Residency)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Residency)))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.SnapshotIndex != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SnapshotIndex))
 		i--
@@ -6277,6 +6316,10 @@ func (m *Open) SizeVT() (n int) {
 	if m.Provisional != nil {
 		n += 3
 	}
+	if m.Residency != nil {
+		l = len(*m.Residency)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6649,6 +6692,10 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.Residency != nil {
+		l = len(*m.Residency)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7228,6 +7275,10 @@ func (m *Location) SizeVT() (n int) {
 	}
 	if m.SnapshotIndex != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SnapshotIndex))
+	}
+	if m.Residency != nil {
+		l = len(*m.Residency)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10263,6 +10314,39 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Provisional = &b
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.Residency = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13015,6 +13099,39 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Request_Copy{Copy: v}
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.Residency = &s
+			iNdEx = postIndex
 		case 520:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Revoke", wireType)
@@ -15715,6 +15832,39 @@ func (m *Location) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SnapshotIndex = &v
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.Residency = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -185,6 +185,22 @@ groups:
           summary: "The archive lacks edits that it should have by now."
           runbook: docs/operations/runbooks.md#bivanearchivebehind
 
+      - alert: BivaneResidencyShortage
+        expr: max without (instance) (bivane_residency_short_labels) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Too few sites with a residency label take replicas, so repairs of its documents wait."
+          runbook: docs/operations/runbooks.md#bivaneresidencyshortage
+
+      - alert: BivaneArchiveWrongBucket
+        expr: bivane_archive_wrong_buckets > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "An archiver has another bucket than the others, and does not use it."
+          runbook: docs/operations/runbooks.md#bivanearchivewrongbucket
+
       - alert: BivaneArchiveGap
         expr: increase(bivane_archive_gaps_total[1h]) > 0
         labels: { severity: warning }

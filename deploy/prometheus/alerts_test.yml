@@ -384,3 +384,26 @@ tests:
             exp_annotations:
               summary: "The cluster has no archiver left, so nothing is archived."
               runbook: docs/operations/runbooks.md#bivanearchivestopped
+
+  - interval: 1m
+    input_series:
+      - { series: 'bivane_residency_short_labels{job="bivane", instance="a"}', values: "0x10 1x20" }
+      - { series: 'bivane_residency_short_labels{job="bivane", instance="b"}', values: "0x10 1x20" }
+      - { series: 'bivane_archive_wrong_buckets{job="bivane", instance="a"}', values: "0x10 1x20" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname=~"BivaneResidency.*|BivaneArchive.*"}', eval_time: 9m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: BivaneResidencyShortage
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: bivane, severity: warning }
+            exp_annotations:
+              summary: "Too few sites with a residency label take replicas, so repairs of its documents wait."
+              runbook: docs/operations/runbooks.md#bivaneresidencyshortage
+      - alertname: BivaneArchiveWrongBucket
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { job: bivane, instance: a, severity: warning }
+            exp_annotations:
+              summary: "An archiver has another bucket than the others, and does not use it."
+              runbook: docs/operations/runbooks.md#bivanearchivewrongbucket

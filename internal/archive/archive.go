@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"maps"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -11,7 +12,6 @@ import (
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/membership"
-	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -25,9 +25,11 @@ const (
 // MinInterval is the shortest Config.Interval.
 const MinInterval = 100 * time.Millisecond
 
-// Config has the settings of an archiver. Store is nil on any other node, and the durations are otherwise above 0.
+// Config has the settings of an archiver. Any other node has no store, and the durations are otherwise above 0.
 type Config struct {
+	// Store, which may be nil, is for the documents without a residency. ResidencyStores is indexed by labels of the node.
 	Store                                        host.ObjectStore
+	ResidencyStores                              map[string]host.ObjectStore
 	Interval, HistoryRetention, DeletedRetention time.Duration
 }
 
@@ -35,7 +37,7 @@ type Config struct {
 type Dependencies struct {
 	Env        *host.Environment
 	Links      *link.Manager
-	Overlay    *overlay.Overlay
+	Registry   *Registry
 	Membership *membership.Membership
 	Engine     *replication.Engine
 	Duties     *duty.Scheduler
@@ -48,12 +50,15 @@ type Dependencies struct {
 type Statistics struct {
 	// Pending describes the documents that this node has yet to upload.
 	Pending duty.Statistics
-	// ArchiverCount and Interval are those of the cluster. IsDown is set while this node's uploads fail.
+	// ArchiverCount is that of the documents without a residency, and Interval the longest of any archive. IsDown is set
+	// while some of this node's uploads fail.
 	ArchiverCount int
 	Interval      time.Duration
 	IsDown        bool
 	// GapCount counts the uploads that found entries gone from the log before the archive had them.
 	GapCount uint64
+	// WrongBucketCount counts this archiver's buckets that lack their archive.
+	WrongBucketCount int
 	// These count the work of an archiver.
 	StoredObjectCount, StoredBytes, DeletedObjectCount, StoreErrorCount uint64
 }
@@ -66,25 +71,31 @@ type Archive struct {
 
 	dependencies Dependencies
 	config       Config
-	archivers    *archiverSet
+	buckets      map[string]*bucket
 	tombstones   *tombstoneQueue
 	statistics   Statistics
 }
 
 // New starts the archive's duty, which is enabled while the cluster has an archiver.
 func New(d Dependencies, config Config) *Archive {
-	a := &Archive{dependencies: d, config: config, archivers: &archiverSet{env: d.Env, links: d.Links, overlay: d.Overlay, membership: d.Membership}}
-	a.tombstones = newTombstoneQueue(d.Env, a.archivers)
-	a.Uploader = &Uploader{env: d.Env, duties: d.Duties, archivers: a.archivers, tombstones: a.tombstones, statistics: &a.statistics}
-	a.Reader = &Reader{env: d.Env, duties: d.Duties, archivers: a.archivers, service: d.Service}
-	a.Server = &Server{env: d.Env, membership: d.Membership, store: config.Store, statistics: &a.statistics}
-	if config.Store != nil {
-		startSweeper(d, config, a.archivers, &a.statistics)
+	a := &Archive{dependencies: d, config: config, buckets: map[string]*bucket{}}
+	a.tombstones = newTombstoneQueue(d.Env, d.Registry)
+	a.Uploader = &Uploader{env: d.Env, duties: d.Duties, registry: d.Registry, tombstones: a.tombstones, statistics: &a.statistics}
+	a.Reader = &Reader{env: d.Env, duties: d.Duties, registry: d.Registry, service: d.Service}
+	a.Server = &Server{env: d.Env, membership: d.Membership, buckets: a.buckets, statistics: &a.statistics}
+	stores := map[string]host.ObjectStore{"": config.Store}
+	maps.Copy(stores, config.ResidencyStores)
+	for _, residency := range listResidencies(stores) {
+		if stores[residency] != nil && d.Env.SatisfiesResidency(residency) {
+			a.buckets[residency] = newBucket(a, residency, stores[residency])
+			startSweeper(d, config, a.buckets[residency], &a.statistics)
+		}
 	}
 	d.Duties.SetWorker(wire.Duty_DUTY_ARCHIVE, a.Uploader)
 	// Every archiver's entry arrives at once when a cluster starts.
 	reviewTimer := d.Env.Clock.NewTimer(a.ReviewClusterState)
 	d.Membership.Subscribe(archiverKeyPrefix, func(*wire.ClusterEntry) { reviewTimer.RunWithin(0) })
+	d.Membership.Subscribe(idKeyPrefix, func(*wire.ClusterEntry) { reviewTimer.RunWithin(0) })
 	a.ReviewClusterState()
 	return a
 }
@@ -96,21 +107,29 @@ func (a *Archive) ReviewClusterState() {
 		return
 	}
 	var value []byte
-	if a.config.Store != nil {
-		value = disk.Encode(&wire.Archiver{Node: d.Env.Self, IntervalMs: max(1, a.config.Interval.Milliseconds())})
+	if len(a.buckets) > 0 {
+		published := &wire.Archiver{Node: d.Env.Self, IntervalMs: max(1, a.config.Interval.Milliseconds())}
+		for _, residency := range listResidencies(a.buckets) {
+			published.Buckets = append(published.Buckets, &wire.ArchiverBucket{Residency: residency, MissingId: a.buckets[residency].missingID})
+		}
+		value = disk.Encode(published)
 	}
 	// An old or empty disk learns only later of the entry that an earlier boot has published.
 	key := archiverKeyPrefix + d.Env.Self.Name
 	if known := d.Membership.GetEntry(key); !bytes.Equal(known.GetValue(), value) && d.Membership.CheckOwnAdmission() == nil {
 		d.Membership.MergeEntries(&wire.ClusterEntry{Key: key, Version: known.GetVersion() + 1, Value: value})
 	}
-	a.archivers.update()
+	d.Registry.readClusterState()
+	for _, residency := range listResidencies(a.buckets) {
+		a.buckets[residency].handleClusterState()
+	}
 	d.Duties.ReviewPolicies()
 }
 
 // HandleRecord archives the tombstone of a document once its home shard has that. This node then has no replica of it.
 func (a *Archive) HandleRecord(key string, record *wire.Record) {
-	if record.GetConfiguration().GetDeleted() && len(a.archivers.archivers) > 0 && a.dependencies.Engine.Catalog().FindState(key) == nil {
+	d, configuration := a.dependencies, record.GetConfiguration()
+	if configuration.GetDeleted() && d.Env.ArchiveIDs[configuration.Residency] != 0 && d.Engine.Catalog().FindState(key) == nil {
 		a.tombstones.addTombstone(key, a.tombstones.newName(record.Configuration))
 	}
 }
@@ -119,6 +138,14 @@ func (a *Archive) HandleRecord(key string, record *wire.Record) {
 func (a *Archive) GetStatistics() Statistics {
 	statistics := a.statistics
 	statistics.Pending = a.dependencies.Duties.GetStatistics(wire.Duty_DUTY_ARCHIVE)
-	statistics.ArchiverCount, statistics.Interval, statistics.IsDown = len(a.archivers.archivers), a.archivers.interval, a.archivers.isDown
+	statistics.ArchiverCount = len(a.dependencies.Registry.getSet("").archivers)
+	for _, set := range a.dependencies.Registry.sets {
+		statistics.Interval, statistics.IsDown = max(statistics.Interval, set.interval), statistics.IsDown || len(set.archivers) > 0 && set.isBlocked()
+	}
+	for _, own := range a.buckets {
+		if own.missingID != 0 {
+			statistics.WrongBucketCount++
+		}
+	}
 	return statistics
 }

@@ -15,14 +15,10 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
-	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 const (
-	// An entry of the cluster state with archiverKeyPrefix and a node's name is a wire.Archiver, or empty once that node has no archive_url.
-	archiverKeyPrefix = "archiver/"
-
 	uploadTimeout = 15 * time.Second
 	// attemptCount archivers are tried before a call fails.
 	attemptCount = 3
@@ -34,18 +30,20 @@ const (
 
 type archiver struct {
 	node *wire.Node
+	// missingID is wire.ArchiverBucket.missing_id.
+	missingID uint64
 	// The archiver is avoided until penaltyEnd, and less so until sitePenaltyEnd.
 	penaltyEnd, sitePenaltyEnd time.Duration
 	// rank spreads the nodes over the archivers of a site. Each uses one, and so needs one link.
 	rank uint64
 }
 
-// archiverSet has the archivers of the cluster, and sends calls to the nearest that works.
+// archiverSet has the archivers of the documents with one residency, and sends calls to the nearest that works.
 type archiverSet struct {
-	env        *host.Environment
-	links      *link.Manager
-	overlay    *overlay.Overlay
-	membership *membership.Membership
+	env       *host.Environment
+	links     *link.Manager
+	overlay   *overlay.Overlay
+	residency string
 
 	// archivers is in the order of their names.
 	archivers []*archiver
@@ -60,22 +58,24 @@ type archiverSet struct {
 	probeCount int
 }
 
-// update reads the cluster state.
-func (s *archiverSet) update() {
-	previous := s.archivers
-	s.archivers, s.interval, s.nearest = nil, 0, nil
-	for _, entry := range s.membership.ListEntries(archiverKeyPrefix) {
-		published := &wire.Archiver{}
-		if published.UnmarshalVT(entry.Value) != nil || published.Node == nil || published.IntervalMs <= 0 || s.membership.IsLost(published.Node) {
-			continue
-		}
-		next := &archiver{rank: xxhash.Sum64String(s.env.Self.Name + "\x00" + published.Node.Name)}
-		if index := slices.IndexFunc(previous, func(known *archiver) bool { return known.node.Name == published.Node.Name }); index >= 0 {
-			next = previous[index]
-		}
-		interval := time.Duration(published.IntervalMs) * time.Millisecond
-		next.node, s.archivers, s.interval = published.Node, append(s.archivers, next), min(cmp.Or(s.interval, interval), interval)
+// addArchiver keeps the penalties that published has in previous.
+func (s *archiverSet) addArchiver(published *wire.Archiver, missingID uint64, previous []*archiver) {
+	next := &archiver{rank: xxhash.Sum64String(s.env.Self.Name + "\x00" + published.Node.Name)}
+	if index := slices.IndexFunc(previous, func(known *archiver) bool { return known.node.Name == published.Node.Name }); index >= 0 {
+		next = previous[index]
 	}
+	interval := time.Duration(published.IntervalMs) * time.Millisecond
+	next.node, next.missingID = published.Node, missingID
+	s.archivers, s.interval = append(s.archivers, next), min(cmp.Or(s.interval, interval), interval)
+}
+
+func (s *archiverSet) getArchiveID() uint64 { return s.env.ArchiveIDs[s.residency] }
+
+// isBlocked reports whether an upload would fail.
+func (s *archiverSet) isBlocked() bool { return s.isDown || s.getArchiveID() <= pendingArchiveID }
+
+func (s *archiverSet) newCall(documentID string) *wire.ArchiveCall {
+	return &wire.ArchiveCall{DocumentId: documentID, Residency: s.residency, ArchiveId: s.getArchiveID()}
 }
 
 func (s *archiverSet) chooseArchiver() *archiver {
@@ -127,7 +127,7 @@ func (s *archiverSet) callArchiver(target *archiver, call *wire.ArchiveCall, tim
 // submitCall tries several archivers, until deadline.
 func (s *archiverSet) submitCall(call *wire.ArchiveCall, deadline time.Duration, done func(*wire.Response)) {
 	if len(s.archivers) == 0 {
-		s.env.Clock.Schedule(0, func() { done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node has archive_url")) })
+		s.env.Clock.Schedule(0, func() { done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document has no archiver")) })
 		return
 	}
 	remainingCount := attemptCount
@@ -152,7 +152,7 @@ func (s *archiverSet) submitCall(call *wire.ArchiveCall, deadline time.Duration,
 func (s *archiverSet) uploadObject(call *wire.ArchiveCall, done func(isStored bool)) {
 	s.submitCall(call, s.env.Clock.Now()+attemptCount*uploadTimeout, func(response *wire.Response) {
 		if response.Error != nil && !s.isDown {
-			s.env.Logger.Warn("uploads to the archive fail; edits stay on their replicas until it returns", "error", response.Error.Message)
+			s.env.Logger.Warn("uploads to the archive fail; edits stay on their replicas until it returns", "residency", s.residency, "error", response.Error.Message)
 			s.isDown, s.downSince, s.probeCount = true, s.env.Clock.Now(), 0
 			s.scheduleProbe()
 		}
@@ -162,7 +162,7 @@ func (s *archiverSet) uploadObject(call *wire.ArchiveCall, done func(isStored bo
 
 func (s *archiverSet) scheduleProbe() {
 	s.env.Clock.Schedule(s.env.DrawBackoff(minProbeDelay, maxProbeDelay, s.probeCount, 4), func() {
-		s.submitCall(&wire.ArchiveCall{}, s.env.Clock.Now()+uploadTimeout, func(response *wire.Response) {
+		s.submitCall(s.newCall(""), s.env.Clock.Now()+uploadTimeout, func(response *wire.Response) {
 			if s.isDown = response.Error != nil && len(s.archivers) > 0; s.isDown {
 				s.probeCount++
 				s.scheduleProbe()

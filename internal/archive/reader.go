@@ -17,10 +17,10 @@ import (
 // Reader answers reads of a document's history, in two steps. The owner confirms that the document exists, and says whether its
 // log still has the version. If not, it first uploads what the archive lacks. The gateway then reads the document or the archive.
 type Reader struct {
-	env       *host.Environment
-	duties    *duty.Scheduler
-	archivers *archiverSet
-	service   service.Service
+	env      *host.Environment
+	duties   *duty.Scheduler
+	registry *Registry
+	service  service.Service
 }
 
 // ServeOwner runs the first step, at the owner.
@@ -33,6 +33,7 @@ func (r *Reader) ServeOwner(replica *replication.Replica, split *document.Split,
 		page := confirmed.Page
 		head := &wire.HistoryHead{
 			Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner, HistoryId: page.HistoryId, Flags: page.Flags, TimeMs: split.TimeMs(), AtSeq: read.AtSeq,
+			Residency: page.Residency,
 		}
 		if read.GetAtSeq() > head.Seq {
 			failure := wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "at_seq is %d, and the last seq is %d", *read.AtSeq, head.Seq)
@@ -58,6 +59,9 @@ func (r *Reader) ServeOwner(replica *replication.Replica, split *document.Split,
 		switch {
 		case head.IsInLog || mark.GetHistoryId() == head.HistoryId && head.AtSeq != nil && *head.AtSeq <= mark.Archive.Seq:
 			finish(mark)
+		case mark == nil && head.Residency != "":
+			reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_HISTORY_EXPIRED,
+				"the cluster keeps no history with the residency %q, because no node has it in residency_archive_urls", head.Residency))
 		case mark == nil:
 			reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_HISTORY_EXPIRED, "the cluster keeps no history, because no node has archive_url"))
 		default:
@@ -111,6 +115,7 @@ func (h *historyRead) finishPage(seq uint64, snapshot *wire.Snapshot, edits []*w
 	head := h.head
 	h.done(&wire.Response{Page: &wire.Page{
 		Seq: seq, Epoch: head.Epoch, Owner: head.Owner, HistoryId: head.HistoryId, Flags: head.Flags, Snapshot: snapshot, Edits: edits,
+		Residency: head.Residency,
 	}})
 }
 
@@ -153,7 +158,10 @@ func (h *historyRead) queryArchive(partial *wire.Page, deadline time.Duration) {
 	if partial != nil {
 		query.Offset = uint64(len(*getFirstData(partial)))
 	}
-	h.archivers.submitCall(&wire.ArchiveCall{DocumentId: h.documentID, Query: query}, deadline, func(response *wire.Response) {
+	archivers := h.registry.getSet(h.head.Residency)
+	call := archivers.newCall(h.documentID)
+	call.Query = query
+	archivers.submitCall(call, deadline, func(response *wire.Response) {
 		page, fragment := response.Page, response.Fragment
 		if page == nil {
 			h.done(response)

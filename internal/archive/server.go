@@ -22,8 +22,8 @@ const (
 type Server struct {
 	env        *host.Environment
 	membership *membership.Membership
-	// store is nil unless the node is an archiver.
-	store                  host.ObjectStore
+	// buckets is empty unless the node is an archiver.
+	buckets                map[string]*bucket
 	statistics             *Statistics
 	writeCount, queryCount int
 }
@@ -38,9 +38,10 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 	if call.Query != nil {
 		count, maxCount, class, sizeBytes = &s.queryCount, maxQueryCount, admission.Read, queryBytes
 	}
+	target := s.buckets[call.Residency]
 	switch {
-	case s.store == nil || clusterID == 0:
-		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has no archive_url, or no cluster", s.env.Self.Name))
+	case target == nil || target.verifiedID == 0 || target.verifiedID != call.ArchiveId:
+		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has not found the archive in a bucket of its own", s.env.Self.Name))
 		return
 	case call.Name != nil && (call.Object == nil || !object.IsValidKind(call.Name)), call.Query != nil && (call.Query.Read == nil || call.Query.Head == nil):
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the call to the archiver is incomplete"))
@@ -54,9 +55,9 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 	var storedBytes int
 	s.env.RunBlocking(func() {
 		if call.Query != nil {
-			response = history.AnswerQuery(s.store, clusterID, call.DocumentId, call.Query)
+			response = history.AnswerQuery(target.store, clusterID, call.DocumentId, call.Query)
 		} else {
-			response, storedBytes = writeObject(s.store, clusterID, call)
+			response, storedBytes = writeObject(target.store, clusterID, call)
 		}
 	}, func() {
 		*count--

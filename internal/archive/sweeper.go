@@ -20,7 +20,7 @@ const (
 	maxBootDelay = 10 * time.Minute
 	// sweepBatchSize is the number of documents of one step.
 	sweepBatchSize = 1000
-	// sweepCursorName is the name, in disk.TableNode, of the key after which the pass continues.
+	// sweepCursorName and the residency are the name, in disk.TableNode, of the key after which the pass continues.
 	sweepCursorName = "archive-sweep"
 )
 
@@ -28,6 +28,7 @@ const (
 type sweeper struct {
 	Dependencies
 	config     Config
+	bucket     *bucket
 	archivers  *archiverSet
 	statistics *Statistics
 	interval   time.Duration
@@ -41,9 +42,10 @@ type deletion struct {
 	names   []*wire.ObjectName
 }
 
-func startSweeper(d Dependencies, config Config, archivers *archiverSet, statistics *Statistics) {
+func startSweeper(d Dependencies, config Config, swept *bucket, statistics *Statistics) {
 	interval := min(config.HistoryRetention, config.DeletedRetention) / sweepsPerRetention
-	s := &sweeper{Dependencies: d, config: config, archivers: archivers, statistics: statistics, interval: min(max(interval, minSweepInterval), maxSweepInterval)}
+	s := &sweeper{Dependencies: d, config: config, bucket: swept, archivers: swept.archivers, statistics: statistics}
+	s.interval = min(max(interval, minSweepInterval), maxSweepInterval)
 	s.schedulePass(min(s.interval, maxBootDelay))
 }
 
@@ -53,12 +55,12 @@ func (s *sweeper) schedulePass(delay time.Duration) {
 
 func (s *sweeper) startPassUnlessPreceded(candidates []*archiver) {
 	switch {
-	case len(candidates) == 0:
+	case len(candidates) == 0 || s.bucket.verifiedID == 0:
 		s.schedulePass(s.interval)
 	case candidates[0].node.Name == s.Env.Self.Name:
 		s.checkClock()
 	default:
-		s.archivers.callArchiver(candidates[0], &wire.ArchiveCall{}, uploadTimeout, func(response *wire.Response) {
+		s.archivers.callArchiver(candidates[0], s.archivers.newCall(""), uploadTimeout, func(response *wire.Response) {
 			if response.Error == nil {
 				s.schedulePass(s.interval)
 			} else {
@@ -81,14 +83,14 @@ func (s *sweeper) checkClock() {
 }
 
 func (s *sweeper) sweepBatch() {
-	cursor, _ := s.Env.Disk.Get(disk.TableNode.Key(sweepCursorName))
+	cursor, _ := s.Env.Disk.Get(disk.TableNode.Key(sweepCursorName + s.archivers.residency))
 	prefix, now := object.FormatClusterPrefix(s.Membership.ClusterID()), s.wallTimeAtBoot.Add(s.Env.Clock.Now())
 	var expired, erasable []deletion
 	var nextCursor string
 	var err error
 	s.Env.RunBlocking(func() {
 		documentCount := 0
-		err = history.ScanDocuments(s.config.Store, prefix, string(cursor), func(listing *history.Listing) bool {
+		err = history.ScanDocuments(s.bucket.store, prefix, string(cursor), func(listing *history.Listing) bool {
 			if names := listing.ListErasable(now.Add(-s.config.DeletedRetention).UnixMilli()); len(names) > 0 {
 				erasable = append(erasable, deletion{listing, names})
 			} else if names := listing.ListExpired(now.Add(-s.config.HistoryRetention).UnixMilli()); len(names) > 0 {
@@ -131,7 +133,7 @@ func (s *sweeper) deleteObjects(deletions []deletion, nextCursor string) {
 			s.handleFailure(err)
 			return
 		}
-		if s.Env.Disk.Set(disk.TableNode.Key(sweepCursorName), []byte(nextCursor)); nextCursor == "" {
+		if s.Env.Disk.Set(disk.TableNode.Key(sweepCursorName+s.archivers.residency), []byte(nextCursor)); nextCursor == "" {
 			s.schedulePass(s.interval)
 		} else {
 			s.sweepBatch()

@@ -18,13 +18,13 @@ const (
 // hold a duty, so each node that erases a replica uploads the tombstone.
 type tombstoneQueue struct {
 	env       *host.Environment
-	archivers *archiverSet
+	registry  *Registry
 	timer     *host.Timer
 	isSending bool
 }
 
-func newTombstoneQueue(env *host.Environment, archivers *archiverSet) *tombstoneQueue {
-	q := &tombstoneQueue{env: env, archivers: archivers}
+func newTombstoneQueue(env *host.Environment, registry *Registry) *tombstoneQueue {
+	q := &tombstoneQueue{env: env, registry: registry}
 	q.timer = env.Clock.AfterFunc(tombstoneRetryDelay, q.sendBatch)
 	return q
 }
@@ -32,7 +32,7 @@ func newTombstoneQueue(env *host.Environment, archivers *archiverSet) *tombstone
 func (q *tombstoneQueue) newName(configuration *wire.Configuration) *wire.ObjectName {
 	return &wire.ObjectName{
 		Kind: wire.ObjectKind_OBJECT_KIND_TOMBSTONE, Generation: configuration.Generation, HistoryId: location.GetHistoryID(configuration),
-		TimeMs: q.env.Clock.WallTime().UnixMilli(),
+		TimeMs: q.env.Clock.WallTime().UnixMilli(), Residency: configuration.Residency,
 	}
 }
 
@@ -47,24 +47,29 @@ func (q *tombstoneQueue) sendBatch() {
 	if q.isSending {
 		return
 	}
+	if q.registry.isEveryArchiveBlocked() && q.hasTombstone() {
+		q.timer.RunWithin(tombstoneRetryDelay)
+		return
+	}
 	var calls []*wire.ArchiveCall
 	start, end := disk.TableUnarchivedTombstone.Bounds()
 	q.env.Disk.Scan(start, end, func(key, value []byte) bool {
-		calls = append(calls, &wire.ArchiveCall{
-			DocumentId: location.DocumentID(string(key[1:])), Name: disk.Decode[wire.ObjectName](value), Object: &wire.ArchiveObject{OwnerSite: q.env.Self.Site},
-		})
+		name := disk.Decode[wire.ObjectName](value)
+		if archivers := q.registry.getSet(name.Residency); archivers.isBlocked() {
+			q.timer.RunWithin(tombstoneRetryDelay)
+		} else {
+			call := archivers.newCall(location.DocumentID(string(key[1:])))
+			call.Name, call.Object = name, &wire.ArchiveObject{OwnerSite: q.env.Self.Site}
+			calls = append(calls, call)
+		}
 		return len(calls) < tombstoneBatchSize
 	})
 	if len(calls) == 0 {
 		return
 	}
-	if q.archivers.isDown || len(q.archivers.archivers) == 0 {
-		q.timer.RunWithin(tombstoneRetryDelay)
-		return
-	}
 	q.isSending = true
 	host.RunForEach(calls, func(call *wire.ArchiveCall, finish func()) {
-		q.archivers.uploadObject(call, func(isStored bool) {
+		q.registry.getSet(call.Residency).uploadObject(call, func(isStored bool) {
 			if isStored {
 				q.env.Disk.Delete(disk.TableUnarchivedTombstone.Key(location.DocumentKey(call.DocumentId)))
 			}
@@ -74,4 +79,13 @@ func (q *tombstoneQueue) sendBatch() {
 		q.isSending = false
 		q.timer.RunWithin(host.NextTurnDelay)
 	})
+}
+
+func (q *tombstoneQueue) hasTombstone() (isFound bool) {
+	start, end := disk.TableUnarchivedTombstone.Bounds()
+	q.env.Disk.Scan(start, end, func(_, _ []byte) bool {
+		isFound = true
+		return false
+	})
+	return isFound
 }

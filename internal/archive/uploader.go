@@ -36,7 +36,7 @@ const (
 type Uploader struct {
 	env        *host.Environment
 	duties     *duty.Scheduler
-	archivers  *archiverSet
+	registry   *Registry
 	tombstones *tombstoneQueue
 	statistics *Statistics
 
@@ -46,13 +46,19 @@ type Uploader struct {
 }
 
 // GetPolicy implements duty.Worker.
-func (u *Uploader) GetPolicy() duty.Policy {
-	return duty.Policy{Interval: u.archivers.interval, MaxBytes: maxPendingBytes, IsBlocked: u.archivers.isDown, BlockedSince: u.archivers.downSince}
+func (u *Uploader) GetPolicy(residency string) duty.Policy {
+	archivers := u.registry.getSet(residency)
+	return duty.Policy{Interval: archivers.interval, MaxBytes: maxPendingBytes, IsBlocked: archivers.isBlocked(), BlockedSince: archivers.downSince}
+}
+
+func (u *Uploader) getArchivers(replica *replication.Replica) *archiverSet {
+	return u.registry.getSet(replica.Configuration().Residency)
 }
 
 // Run implements duty.Worker.
 func (u *Uploader) Run(task duty.Task, done func(*wire.DutyMark)) {
-	u.waiting = append(u.waiting, &upload{Task: task, uploader: u, term: task.Replica.Term(), done: done})
+	archivers := u.getArchivers(task.Replica)
+	u.waiting = append(u.waiting, &upload{Task: task, uploader: u, archivers: archivers, archiveID: archivers.getArchiveID(), term: task.Replica.Term(), done: done})
 	u.startWaiting()
 }
 
@@ -67,7 +73,7 @@ func (u *Uploader) startWaiting() {
 // PrepareDeletion calls done once HandleDeletion has room for what the archive lacks of split, or after maxDeletionDelay.
 func (u *Uploader) PrepareDeletion(replica *replication.Replica, split *document.Split, done func()) {
 	mark := u.duties.FindMark(replica, wire.Duty_DUTY_ARCHIVE)
-	if mark == nil || u.archivers.isDown || int(split.CountBytesAfter(mark)) <= min(maxFinalDocumentBytes, maxFinalBytes-u.finalBytes)/2 {
+	if mark == nil || u.getArchivers(replica).isBlocked() || int(split.CountBytesAfter(mark)) <= min(maxFinalDocumentBytes, maxFinalBytes-u.finalBytes)/2 {
 		done()
 		return
 	}
@@ -93,7 +99,7 @@ func (u *Uploader) HandleDeletion(replica *replication.Replica) {
 	}
 	tombstone := u.tombstones.newName(replica.Configuration())
 	tombstone.LastIndex, tombstone.LastSeq = split.ChangedIndex(), split.Seq()
-	if u.tombstones.addTombstone(replica.Key(), tombstone); u.archivers.isDown {
+	if u.tombstones.addTombstone(replica.Key(), tombstone); u.getArchivers(replica).isBlocked() {
 		return
 	}
 	firstIndex, lastIndex := replica.AppliedRange()
@@ -105,17 +111,17 @@ func (u *Uploader) HandleDeletion(replica *replication.Replica) {
 			call := u.readSegment(replica, split, firstIndex, lastIndex)
 			sizeBytes := call.SizeVT()
 			firstIndex, documentBytes, u.finalBytes = call.Name.LastIndex+1, documentBytes+sizeBytes, u.finalBytes+sizeBytes
-			u.archivers.uploadObject(call, func(bool) { u.finalBytes -= sizeBytes })
+			u.getArchivers(replica).uploadObject(call, func(bool) { u.finalBytes -= sizeBytes })
 		}
 	})
 }
 
 func (u *Uploader) newCall(replica *replication.Replica, kind wire.ObjectKind) *wire.ArchiveCall {
 	historyID, generation := replica.History()
-	return &wire.ArchiveCall{
-		DocumentId: location.DocumentID(replica.Key()), Object: &wire.ArchiveObject{OwnerSite: u.env.Self.Site},
-		Name: &wire.ObjectName{Kind: kind, Generation: generation, HistoryId: historyID},
-	}
+	call := u.getArchivers(replica).newCall(location.DocumentID(replica.Key()))
+	call.Object = &wire.ArchiveObject{OwnerSite: u.env.Self.Site, Residency: call.Residency}
+	call.Name = &wire.ObjectName{Kind: kind, Generation: generation, HistoryId: historyID}
+	return call
 }
 
 // readSegment returns the next segment of the log from firstIndex to lastIndex.
@@ -141,9 +147,10 @@ func (u *Uploader) readSegment(replica *replication.Replica, split *document.Spl
 // the base. So every base in the archive has its segments.
 type upload struct {
 	duty.Task
-	uploader *Uploader
-	term     uint64
-	done     func(*wire.DutyMark)
+	uploader        *Uploader
+	archivers       *archiverSet
+	archiveID, term uint64
+	done            func(*wire.DutyMark)
 
 	historyID uint64
 	progress  *wire.ArchiveProgress
@@ -159,7 +166,7 @@ func (p *upload) scheduleStep(step func()) {
 	p.uploader.env.Admission.Defer(admission.Background, stepCost, func() {
 		historyID, _ := p.Replica.History()
 		isCurrent := p.Replica.IsOwner() && p.Replica.Term() == p.term && (p.historyID == 0 || p.historyID == historyID) && !p.Split.IsRestoring()
-		if !isCurrent || p.uploader.archivers.isDown || !p.Replica.TryRead(step) {
+		if !isCurrent || p.archivers.isDown || p.archivers.getArchiveID() != p.archiveID || !p.Replica.TryRead(step) {
 			p.finish(nil)
 		}
 	})
@@ -175,7 +182,8 @@ func (p *upload) finish(mark *wire.DutyMark) {
 }
 
 func (p *upload) sendObject(call *wire.ArchiveCall, next func()) {
-	p.uploader.archivers.uploadObject(call, func(isStored bool) {
+	call.ArchiveId = p.archiveID
+	p.archivers.uploadObject(call, func(isStored bool) {
 		if isStored {
 			next()
 		} else {
@@ -228,7 +236,7 @@ func (p *upload) plan() (needsBase bool) {
 
 func (p *upload) setMark() {
 	p.mark = p.Split.NewMark(wire.Duty_DUTY_ARCHIVE)
-	p.mark.Archive, p.progress.Seq = p.progress, p.Split.Seq()
+	p.mark.Archive, p.mark.ArchiveId, p.progress.Seq = p.progress, p.archiveID, p.Split.Seq()
 }
 
 func (p *upload) sendValues() {

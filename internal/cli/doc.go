@@ -18,6 +18,7 @@ const defaultClientURL = "http://127.0.0.1:7400"
 // docFlags holds the flags that all document commands share.
 type docFlags struct {
 	url, token, caFile string
+	residency          string
 	timeout            time.Duration
 	json               bool
 }
@@ -140,4 +141,9 @@ func (c *docCall) printResult(value any, format string, arguments ...any) error 
 
 func addHistoryFlag(command *cobra.Command, historyID *uint64) {
 	command.Flags().Uint64Var(historyID, "history-id", 0, "fail unless the document still has this history_id, which --json prints")
+}
+
+func (f *docFlags) addResidencyFlag(command *cobra.Command) {
+	command.Flags().StringVar(&f.residency, "residency", "", "keep a new document at the nodes with this label; fail if it exists without")
+	refuseEmptyFlags(command.Flags(), "residency")
 }

@@ -71,7 +71,7 @@ func parseTimeFlag(text string) (time.Time, error) {
 func (c *docCall) copyDocument(sourceID string) error {
 	ctx, cancel := c.newStepContext()
 	defer cancel()
-	created, err := c.client.Copy(ctx, sourceID, c.documentID, client.CopyOptions{AtSeq: c.getAtSeq()})
+	created, err := c.client.Copy(ctx, sourceID, c.documentID, client.CopyOptions{AtSeq: c.getAtSeq(), Residency: c.residency})
 	if err != nil {
 		return err
 	}

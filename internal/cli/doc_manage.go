@@ -32,6 +32,7 @@ func newDocCreateCommand(flags *docFlags) *cobra.Command {
 	command.Flags().StringVar(&prefix, "prefix", "", "generate an ID that starts with this, which may be empty, and print it")
 	command.Flags().String("copy-from", "", "give the new document the content of this one")
 	command.Flags().Uint64("at-seq", 0, "with --copy-from: copy that document as it was at this seq")
+	flags.addResidencyFlag(command)
 	refuseEmptyFlags(command.Flags(), "copy-from")
 	command.MarkFlagsMutuallyExclusive("prefix", "copy-from")
 	command.MarkFlagsMutuallyExclusive("prefix", "at-seq")
@@ -41,7 +42,7 @@ func newDocCreateCommand(flags *docFlags) *cobra.Command {
 func (c *docCall) createWithPrefix() error {
 	ctx, cancel := c.newStepContext()
 	defer cancel()
-	documentID, err := c.client.CreateWithPrefix(ctx, c.documentID)
+	documentID, err := c.client.CreateWithPrefix(ctx, c.documentID, client.WithResidency(c.residency))
 	if err != nil {
 		return err
 	}
@@ -56,7 +57,7 @@ func (c *docCall) createDocument() error {
 	}
 	ctx, cancel := c.newStepContext()
 	defer cancel()
-	created, err := c.client.Create(ctx, c.documentID)
+	created, err := c.client.Create(ctx, c.documentID, client.WithResidency(c.residency))
 	if err != nil {
 		return err
 	}
@@ -113,7 +114,11 @@ func (c *docCall) printLocation(location *client.Location) error {
 	for _, replica := range location.Replicas {
 		replicas = append(replicas, fmt.Sprintf("%s (site %s, failure domain %s)", replica.Node, replica.Site, replica.FailureDomain))
 	}
-	return c.printResult(location, "owner:     %s\nepoch:     %d\nreason:    %s\nsize:      %d bytes\npath:      %s\nreplicas:  %s",
+	var residency string
+	if location.Residency != nil {
+		residency = "\nresidency: " + *location.Residency
+	}
+	return c.printResult(location, "owner:     %s\nepoch:     %d\nreason:    %s\nsize:      %d bytes\npath:      %s\nreplicas:  %s%s",
 		location.Owner, location.Epoch, location.Reason, location.SizeBytes,
-		strings.Join(location.Path, " -> "), strings.Join(replicas, "\n           "))
+		strings.Join(location.Path, " -> "), strings.Join(replicas, "\n           "), residency)
 }

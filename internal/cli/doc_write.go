@@ -31,6 +31,7 @@ func newDocAppendCommand(shared *docFlags) *cobra.Command {
 	command.Flags().Uint64Var(&flags.clientSeq, "client-seq", 1, "the author's number for the first edit")
 	command.Flags().Uint64Var(&flags.expectedSeq, "expected-seq", 0, "append only if this is the document's last seq")
 	addHistoryFlag(command, &flags.historyID)
+	shared.addResidencyFlag(command)
 	refuseEmptyFlags(command.Flags(), "file", "client-id")
 	command.MarkFlagsRequiredTogether("client-id", "client-seq")
 	command.MarkFlagsMutuallyExclusive("lines", "expected-seq")
@@ -80,7 +81,7 @@ func (f *appendFlags) appendEdits(c *docCall) error {
 		return err
 	}
 	defer input.Close()
-	options := client.SessionOptions{ClientID: f.clientID, NextClientSeq: f.clientSeq, HistoryID: f.historyID, SkipHistory: true}
+	options := client.SessionOptions{ClientID: f.clientID, NextClientSeq: f.clientSeq, HistoryID: f.historyID, SkipHistory: true, Residency: c.residency}
 	if f.clientSeq == 1 {
 		options.NextClientSeq = 0 // This starts the client ID instead of continuing it.
 	}

@@ -18,6 +18,7 @@ const defaultTokenKeyFile = "token.key"
 type tokenFlags struct {
 	keyFile, document, prefix string
 	subject, issuer, audience string
+	residency                 string
 	permissions               []string
 	lifetime                  time.Duration
 	json, all, placement      bool
@@ -45,11 +46,12 @@ func newTokenCommand() *cobra.Command {
 	flags.StringVar(&f.subject, "subject", "", `the "sub" claim: the user who owns the token's edits and presence`)
 	flags.StringVar(&f.issuer, "issuer", "", `the "iss" claim`)
 	flags.StringVar(&f.audience, "audience", "", `the "aud" claim`)
+	flags.StringVar(&f.residency, "residency", "", "keep the documents that the holder creates at the nodes with this label")
 	flags.BoolVar(&f.placement, "placement", true, "let the holder's edits affect placement; use --placement=false for a bot")
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 	command.MarkFlagsOneRequired("document", "prefix", "all")
 	command.MarkFlagsMutuallyExclusive("document", "prefix", "all")
-	refuseEmptyFlags(flags, "subject", "issuer", "audience")
+	refuseEmptyFlags(flags, "subject", "issuer", "audience", "residency")
 	command.AddCommand(newTokenKeygenCommand())
 	refuseConflictingFlags(command)
 	return command
@@ -73,6 +75,9 @@ func (f *tokenFlags) buildClaims(isForDocument bool) (*auth.Claims, error) {
 	}
 	if !f.placement {
 		claims.Placement = &f.placement
+	}
+	if f.residency != "" {
+		claims.Residency = &f.residency
 	}
 	if f.audience != "" {
 		claims.Audience = jwt.ClaimStrings{f.audience}

@@ -2,6 +2,7 @@ package document
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
@@ -43,11 +44,11 @@ func isUnfinishedRestore(state *wire.DocumentState, configuration *wire.Configur
 // GetDutyProgress implements replication.DutyHolder.
 func (s *Split) GetDutyProgress() (progress replication.DutyProgress) {
 	if isUnfinishedRestore(&s.state, s.log.Configuration()) && s.env.ClusterVersion.IsFinalized() {
-		return replication.DutyProgress{SettledMask: 1<<DutyCount - 1}
+		return replication.DutyProgress{SettledMask: 1<<DutyCount - 1, SettledArchiveID: math.MaxUint64}
 	}
 	for duty := range wire.Duty(DutyCount) {
 		if mark := s.findMark(duty); mark != nil && s.IsCovered(mark) && (duty != wire.Duty_DUTY_ARCHIVE || !s.needsMarkEntry()) {
-			progress.SettledMask |= 1 << duty
+			progress.SettledMask, progress.SettledArchiveID = progress.SettledMask|1<<duty, max(progress.SettledArchiveID, mark.ArchiveId)
 		}
 	}
 	if mark := s.unloggedMarks[wire.Duty_DUTY_ARCHIVE]; mark != nil {
@@ -91,6 +92,9 @@ func (s *Split) GetMark(duty wire.Duty) *wire.DutyMark {
 
 // isNewerMark reports whether mark says more than other, which may be nil.
 func (s *Split) isNewerMark(mark, other *wire.DutyMark) bool {
+	if mark.ArchiveId != other.GetArchiveId() {
+		return mark.ArchiveId > other.GetArchiveId()
+	}
 	if mark.HistoryId != other.GetHistoryId() {
 		return mark.HistoryId == getHistoryID(s.log) || other.GetHistoryId() != getHistoryID(s.log) && mark.Index > other.GetIndex()
 	}

@@ -37,6 +37,9 @@ type Environment struct {
 	RunBlocking func(work, done func())
 	// ClusterVersion is opened by the links, before the node handles a message that depends on it.
 	ClusterVersion version.Gate
+	// ArchiveIDs has, by residency, the ID of the archive of such documents, if they have one. A new bucket has a higher ID, and
+	// none of what was uploaded under a lower one. Package archive writes it.
+	ArchiveIDs map[string]uint64
 	// MaxClusterVersion is 0, unless a test emulates a build that supports less than version.MaxCluster.
 	MaxClusterVersion version.Cluster
 	// RaiseDiskFormat, unless it is nil, durably makes older builds refuse the disk.
@@ -51,6 +54,9 @@ type Environment struct {
 func (e *Environment) GetMaxClusterVersion() version.Cluster {
 	return cmp.Or(e.MaxClusterVersion, version.MaxCluster)
 }
+
+// MaxLabelCount bounds Environment.Labels.
+const MaxLabelCount = 32
 
 // SatisfiesResidency reports whether the node may store a document with the label residency, which may be empty.
 func (e *Environment) SatisfiesResidency(residency string) bool {

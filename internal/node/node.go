@@ -216,6 +216,9 @@ func (n *node) startFabric(context.Context) (err error) {
 	n.env.Clock.SetNow(n.loop.Now())
 	n.updateWallTime()
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
+	if label := n.fabric.Engine().Catalog().GetMissingLabel(); label != "" {
+		return fmt.Errorf("labels lacks %q, and the node has replicas with that residency: start it with the label, and drain it first", label)
+	}
 	n.fabric.Operations().SetSettings(n.config.ListSharedSettings())
 	// A removal must wait until startGateway has read the queue.
 	n.fabric.Operations().SetQueueCounter(func() int { return 1 })
@@ -270,6 +273,7 @@ func (n *node) buildFabricConfig() fabric.Config {
 		MaxReplicas:            n.config.MaxReplicas,
 		UpgradeNodes:           n.config.UpgradeNodes,
 		Archive:                n.archive,
+		QueueUpdates:           n.queueForwardedUpdates,
 	}
 }
 

@@ -81,7 +81,7 @@ func (n *node) getYjsUpdatesPath() string {
 }
 
 func (n *node) openYjsQueue() (*pending.Queue, error) {
-	queue, err := pending.Open(n.storeCtx, pending.Config{Store: queueStore{n}, Gate: n.gate, Now: time.Now, Logger: n.logger})
+	queue, err := pending.Open(n.storeCtx, pending.Config{Store: queueStore{n}, Gate: n.gate, Now: time.Now, Logger: n.logger, Residency: queueResidency{n}})
 	if err != nil {
 		return nil, err
 	}
@@ -145,6 +145,9 @@ func (n *node) saveYjsUpdates() {
 	defer n.yjsFileMutex.Unlock()
 	queue := n.yjsQueue.Load()
 	all := queue.TakeSnapshot(pending.ScopeAll)
+	if all.ForeignCount > 0 {
+		n.logger.Error("unstored y-websocket updates are lost, because no node with their document's label is available", "connection_count", all.ForeignCount)
+	}
 	if n.hasSavedYjsFile || all.CountEntries() == 0 {
 		return
 	}

@@ -51,3 +51,17 @@ func (p *Placer) admitResidency(label string) error {
 	p.Labels.RecordUse(label)
 	return nil
 }
+
+// ListShortLabels returns the node's labels that documents use, and with which too few failure domains take replicas. A repair then waits.
+func (p *Placer) ListShortLabels() (labels []string) {
+	for _, label := range p.env.Labels {
+		if !p.Labels.IsUsed(label) {
+			continue
+		}
+		p.listLabelledSites(label) // It looks up the sites that the overlay lacks.
+		if p.CheckDomainCount(p.replicaCount, label) != nil {
+			labels = append(labels, label)
+		}
+	}
+	return labels
+}

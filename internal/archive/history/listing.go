@@ -55,12 +55,13 @@ func ScanDocuments(store host.ObjectStore, prefix, afterKey string, visit func(*
 	return err
 }
 
-// ListClusters returns the IDs of the clusters that have objects in store.
+// ListClusters returns the IDs of the clusters that have documents in store.
 func ListClusters(store host.ObjectStore) (clusterIDs []uint64, err error) {
 	for afterKey, hasMore := "", true; hasMore && err == nil; {
 		hasMore = false
 		err = store.ScanKeys("", afterKey, func(key string) bool {
-			if clusterID := object.ParseClusterID(key); clusterID != 0 && !slices.Contains(clusterIDs, clusterID) {
+			_, name := object.ParseKey(key)
+			if clusterID := object.ParseClusterID(key); name != nil && !slices.Contains(clusterIDs, clusterID) {
 				clusterIDs, afterKey, hasMore = append(clusterIDs, clusterID), SkipPrefix(object.FormatClusterPrefix(clusterID)), true
 			}
 			return !hasMore

@@ -25,7 +25,7 @@ var (
 // State is what a replica would store of a document.
 type State struct {
 	HistoryID, Generation uint64
-	OwnerSite             string
+	OwnerSite, Residency  string
 	// Values are changes to no values, in order. They reflect the entries up to CheckpointIndex.
 	Values          []*wire.KeyValue
 	CheckpointIndex uint64
@@ -131,7 +131,7 @@ func (l *Listing) checkLastChanges(run chain, timeMs int64) error {
 func (s *State) addEntries(segments []*wire.ArchiveObject, timeMs int64) error {
 	nextIndex := s.FirstIndex
 	for _, segment := range segments {
-		s.OwnerSite = segment.OwnerSite
+		s.OwnerSite, s.Residency = segment.OwnerSite, segment.Residency
 		for _, entry := range segment.Entries {
 			if entry.Index > s.CheckpointIndex && timeMs != Latest {
 				command := &wire.DocumentCommand{}

@@ -48,6 +48,7 @@ type Catalog struct {
 	inactive                 map[Lifecycle]map[string][]*wire.ReplicaState
 	counts                   Counts
 	dataBuffer, encodeBuffer []byte
+	missingLabel             string
 }
 
 // Open reads the catalog from the store of env.
@@ -64,7 +65,9 @@ func Open(env *host.Environment, links *link.Manager) *Catalog {
 	c.loadPointerFilter()
 	c.scanTable(Active, "", func(key string, value []byte) bool {
 		added := c.setEntry(key, value)
-		c.indexEntry(added, c.decodeEntry(added))
+		state := c.decodeEntry(added)
+		c.indexEntry(added, state)
+		c.checkLabel(state.Record.Configuration)
 		c.counts.Active++
 		return true
 	})
@@ -154,7 +157,8 @@ func (c *Catalog) indexEntry(e *entry, state *wire.ReplicaState) {
 		c.counts.Recovering--
 	}
 	e.hash, e.flags = computeHash(e.getKey(), state), e.flags&flagPinned|computeFlags(state)
-	e.duties.OpenMask = GetOpenDuties(e.getKey(), state)
+	e.duties.OpenMask = c.GetOpenDuties(e.getKey(), state)
+	e.duties.labelIndex = int8(slices.Index(c.env.Labels, state.Record.Configuration.Residency))
 	e.duties.ownerIndex = int8(slices.IndexFunc(state.Record.Configuration.Members, func(member *wire.Member) bool { return member.ReplicaId == state.Record.OwnerId }))
 	if c.IsRecovering(state) {
 		e.flags |= flagRecovering

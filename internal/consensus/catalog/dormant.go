@@ -14,7 +14,9 @@ func makeDormantKey(key string, groupID uint64) []byte {
 
 func (c *Catalog) loadDormant() {
 	c.scanTable(Dormant, "", func(_ string, value []byte) bool {
-		c.trackDormant(disk.Decode[wire.KeyedRecord](value))
+		group := disk.Decode[wire.KeyedRecord](value)
+		c.trackDormant(group)
+		c.checkLabel(group.Record.Configuration)
 		return true
 	})
 }

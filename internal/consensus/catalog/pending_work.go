@@ -38,17 +38,32 @@ func MayHaveMissedRemoval(state *wire.ReplicaState) bool {
 	return !location.HasVoter(state.Record.Configuration, state.ReplicaId) || state.Commit == 1
 }
 
-// GetOpenDuties returns a mask of the wire.Duty values that the replica of key with state may have pending, enabled or not. Any
+// GetOpenDuties returns a mask of the wire.Duty values that the replica of key with state may have pending. Any
 // entry of its tail may be a change. state may be nil.
-func GetOpenDuties(key string, state *wire.ReplicaState) uint8 {
-	switch configuration := state.GetRecord().GetConfiguration(); {
-	case configuration == nil || configuration.Deleted || location.IsShardKey(key):
+func (c *Catalog) GetOpenDuties(key string, state *wire.ReplicaState) uint8 {
+	const archiveBit = 1 << wire.Duty_DUTY_ARCHIVE
+	configuration, mask := state.GetRecord().GetConfiguration(), uint8(math.MaxUint8)
+	if configuration == nil || configuration.Deleted || location.IsShardKey(key) {
 		return 0
-	case state.HasTail || state.SettledGeneration != configuration.Generation:
-		return math.MaxUint8
-	default:
-		return ^uint8(state.SettledDuties)
 	}
+	if !state.HasTail && state.SettledGeneration == configuration.Generation {
+		mask = ^uint8(state.SettledDuties)
+	}
+	if archiveID := c.env.ArchiveIDs[configuration.Residency]; archiveID == 0 {
+		mask &^= archiveBit
+	} else if state.SettledArchiveId < archiveID {
+		mask |= archiveBit
+	}
+	return mask
+}
+
+// ReviewDuties updates Duties.OpenMask after a change of host.Environment.ArchiveIDs, for the next replicas from cursor.
+func (c *Catalog) ReviewDuties(cursor *Cursor, maxCount int) (isComplete bool) {
+	return c.entries.scanEntries(cursor, func(e *entry) bool {
+		e.duties.OpenMask = c.GetOpenDuties(e.getKey(), c.decodeEntry(e))
+		maxCount--
+		return maxCount > 0
+	})
 }
 
 // Duties is the part of a replica's resident entry that package duty reads and writes. It is the index of that package's
@@ -60,6 +75,16 @@ type Duties struct {
 	// OpenMask is the result of GetOpenDuties for the stored state. Only the catalog writes it.
 	OpenMask   uint8
 	ownerIndex int8
+	// labelIndex is that of the residency in host.Environment.Labels, or -1.
+	labelIndex int8
+}
+
+// GetResidency returns that of the replica with duties.
+func (c *Catalog) GetResidency(duties *Duties) string {
+	if duties.labelIndex < 0 {
+		return ""
+	}
+	return c.env.Labels[duties.labelIndex]
 }
 
 // FindDuties returns nil if key has no active replica. The pointer is valid until the next creation or deletion of one.

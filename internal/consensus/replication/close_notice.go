@@ -56,6 +56,7 @@ func (s *signaler) broadcastCommit(kind wire.SignalKind) {
 			notice := message.GetSignal()
 			notice.CommitTerm, notice.Commit, notice.IsBackground = r.log.Applied().Term, r.log.Applied().Index, r.isBackground
 			notice.SettledDuties, notice.UnloggedMark, notice.HistoryId = progress.SettledMask, progress.UnloggedMark, r.historyID
+			notice.SettledArchiveId = progress.SettledArchiveID
 			recipient.flushSpareAppends()
 			recipient.peer.Send(message)
 		}

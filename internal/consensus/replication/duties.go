@@ -14,9 +14,10 @@ import (
 // DutyProgress says which duties are done for the entries of a history up to some position. That is a fact about the archive or the
 // home shard, and stays true, so replicas pass it on in notices without a commit. One that misses a notice only repeats work.
 type DutyProgress struct {
-	// SettledMask and UnloggedMark are as in wire.ReplicaState.
-	SettledMask  uint32
-	UnloggedMark []byte
+	// These are as in wire.ReplicaState.
+	SettledMask      uint32
+	UnloggedMark     []byte
+	SettledArchiveID uint64
 }
 
 // DutyHolder is a StateMachine whose owner has background work after each change. Package duty schedules that work.
@@ -39,27 +40,30 @@ func getStoredProgress(state *wire.ReplicaState) DutyProgress {
 	if state.SettledGeneration != state.Record.Configuration.Generation {
 		return DutyProgress{UnloggedMark: state.UnloggedMark}
 	}
-	return DutyProgress{state.SettledDuties, state.UnloggedMark}
+	return DutyProgress{state.SettledDuties, state.UnloggedMark, state.SettledArchiveId}
 }
 
 // setStoredProgress reports whether it has changed state.
 func setStoredProgress(state *wire.ReplicaState, progress DutyProgress) bool {
-	if stored := getStoredProgress(state); stored.SettledMask == progress.SettledMask && bytes.Equal(stored.UnloggedMark, progress.UnloggedMark) {
+	stored := getStoredProgress(state)
+	if stored.SettledMask == progress.SettledMask && stored.SettledArchiveID == progress.SettledArchiveID && bytes.Equal(stored.UnloggedMark, progress.UnloggedMark) {
 		return false
 	}
 	state.SettledDuties, state.SettledGeneration, state.UnloggedMark = progress.SettledMask, state.Record.Configuration.Generation, progress.UnloggedMark
+	state.SettledArchiveId = progress.SettledArchiveID
 	return true
 }
 
 // addStoredProgress is DutyHolder.AddDutyProgress for the checkpoint of state. It reports whether it has changed state.
 func addStoredProgress(state *wire.ReplicaState, added DutyProgress) bool {
 	progress := getStoredProgress(state)
-	if added.SettledMask&^progress.SettledMask == 0 {
+	if added.SettledMask&^progress.SettledMask == 0 && added.SettledArchiveID <= progress.SettledArchiveID {
 		return false
 	}
-	if progress.SettledMask |= added.SettledMask; len(added.UnloggedMark) > 0 {
+	if progress.SettledMask |= added.SettledMask; len(added.UnloggedMark) > 0 && added.SettledArchiveID >= progress.SettledArchiveID {
 		progress.UnloggedMark = slices.Clone(added.UnloggedMark)
 	}
+	progress.SettledArchiveID = max(progress.SettledArchiveID, added.SettledArchiveID)
 	return setStoredProgress(state, progress)
 }
 
@@ -89,7 +93,7 @@ func (e *Engine) adoptProgress(key string, notice *wire.Signal) {
 	if applied != (raft.Position{Term: notice.CommitTerm, Index: notice.Commit}) {
 		return
 	}
-	progress := DutyProgress{notice.SettledDuties, notice.UnloggedMark}
+	progress := DutyProgress{notice.SettledDuties, notice.UnloggedMark, notice.SettledArchiveId}
 	if holder, hasDuties := machine.(DutyHolder); hasDuties {
 		holder.AddDutyProgress(progress)
 	} else if addStoredProgress(state, progress) {

@@ -99,6 +99,7 @@ func (e *Export) ReadChunk(maxBytes int) (chunk *wire.Chunk, sizeBytes int) {
 			TruncatedTerm: r.log.Truncated().Term, TruncatedIndex: r.log.Truncated().Index,
 			FirstIndex: r.state.FirstIndex, ControlIndexes: slices.Clone(r.state.ControlIndexes), IsBackground: r.isBackground,
 			SettledDuties: r.state.SettledDuties, SettledGeneration: r.state.SettledGeneration, UnloggedMark: r.state.UnloggedMark,
+			SettledArchiveId: r.state.SettledArchiveId,
 		}
 	}
 	return chunk, maxBytes - output.freeBytes

@@ -219,6 +219,7 @@ func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) *wi
 		TruncatedTerm: header.TruncatedTerm, TruncatedIndex: header.TruncatedIndex,
 		FirstIndex: header.FirstIndex, ControlIndexes: slices.Clone(header.ControlIndexes), RecoveredBootId: engine.env.BootID,
 		SettledDuties: header.SettledDuties, SettledGeneration: header.SettledGeneration, UnloggedMark: slices.Clone(header.UnloggedMark),
+		SettledArchiveId: header.SettledArchiveId,
 	}
 	i.getLogStore().deleteEach(slices.DeleteFunc(i.controlIndexes, func(index uint64) bool { return index > header.TruncatedIndex }))
 	if replica != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -266,7 +265,7 @@ func TestDocumentsFromBeforeTheFinalizationReachTheFeedWithoutBeingLoaded(t *tes
 		c.visitReplicas(func(engine *replication.Engine, key string) { require.Nil(t, engine.Find(key), key) })
 	}
 	c.visitReplicas(func(engine *replication.Engine, key string) {
-		require.Zero(t, catalog.GetOpenDuties(key, engine.Catalog().FindState(key))&(1<<wire.Duty_DUTY_FEED), key)
+		require.Zero(t, engine.Catalog().GetOpenDuties(key, engine.Catalog().FindState(key))&(1<<wire.Duty_DUTY_FEED), key)
 	})
 	follower := &consumer{prefix: "team", seqs: map[string]uint64{}}
 	c.catchUp(follower)

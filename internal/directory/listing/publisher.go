@@ -57,7 +57,7 @@ func Summarize(replica *replication.Replica, split *document.Split) *wire.Summar
 }
 
 // GetPolicy implements duty.Worker.
-func (p *Publisher) GetPolicy() duty.Policy { return duty.Policy{Interval: publicationInterval} }
+func (p *Publisher) GetPolicy(string) duty.Policy { return duty.Policy{Interval: publicationInterval} }
 
 // Run implements duty.Worker.
 func (p *Publisher) Run(task duty.Task, done func(*wire.DutyMark)) {

@@ -27,6 +27,8 @@ const (
 	// maxWakeCount bounds the groups that are woken in a second.
 	maxWakeCount = 256
 	wakeCost     = 300 * time.Microsecond
+	// reviewStepSize replicas take reviewCost to decode.
+	reviewStepSize, reviewCost = 256, 300 * time.Microsecond
 	// retryAtRunning is catalog.Duties.RetryAt during a task.
 	retryAtRunning = math.MaxInt32
 )
@@ -39,6 +41,8 @@ type backlog struct {
 	timer     *host.Timer
 	phase     passPhase
 	cursor    catalog.Cursor
+	// reviewCursor is nil unless a review is running.
+	reviewCursor *catalog.Cursor
 	// needsPass is set if a replica may be pending after the running pass.
 	needsPass                      bool
 	wakeCount, checkpointTaskCount int
@@ -67,7 +71,7 @@ func toSeconds(clockTime time.Duration) int32 { return int32(max(0, clockTime)/t
 func (b *backlog) start(scheduler *Scheduler, links *link.Manager) {
 	b.scheduler, b.links, b.timer = scheduler, links, scheduler.env.Clock.NewTimer(b.startPass)
 	scheduler.engine.Catalog().OnWrite = func(key string, state *wire.ReplicaState) {
-		if !b.needsPass && b.selectEnabled(catalog.GetOpenDuties(key, state)) != 0 {
+		if !b.needsPass && b.selectEnabled(scheduler.engine.Catalog().GetOpenDuties(key, state)) != 0 {
 			b.requestPass()
 		}
 	}
@@ -165,20 +169,47 @@ func (b *backlog) visitReplica(key string, duties *catalog.Duties, owner *link.P
 			}
 		}
 	}
-	isDue := duties.RetryAt != retryAtRunning && (!hasOtherOwner || now >= duties.RetryAt) && b.selectUnblocked(pendingMask) != 0
+	isDue := duties.RetryAt != retryAtRunning && (!hasOtherOwner || now >= duties.RetryAt) &&
+		b.selectUnblocked(pendingMask, b.scheduler.engine.Catalog().GetResidency(duties)) != 0
 	if isDue {
 		duties.RetryAt, duties.AttemptCount = 0, min(duties.AttemptCount+1, maxDoublingCount)
 	}
 	return isDue
 }
 
-func (b *backlog) selectUnblocked(mask uint32) uint32 {
+func (b *backlog) selectUnblocked(mask uint32, residency string) uint32 {
 	for duty, worker := range b.scheduler.workers {
-		if mask&(1<<duty) != 0 && worker.GetPolicy().IsBlocked {
+		if mask&(1<<duty) != 0 && worker.GetPolicy(residency).IsBlocked {
 			mask &^= 1 << duty
 		}
 	}
 	return mask
+}
+
+// findStartable returns the duties that may be pending and are not blocked. state may be nil.
+func (b *backlog) findStartable(key string, state *wire.ReplicaState) uint32 {
+	pendingMask := b.selectEnabled(b.scheduler.engine.Catalog().GetOpenDuties(key, state))
+	return b.selectUnblocked(pendingMask, state.GetRecord().GetConfiguration().GetResidency())
+}
+
+// reviewCatalog continues the review of all replicas, which a pass follows.
+func (b *backlog) reviewCatalog() {
+	b.scheduler.env.Admission.Defer(admission.Background, reviewCost, func() {
+		if b.scheduler.engine.Catalog().ReviewDuties(b.reviewCursor, reviewStepSize) {
+			b.reviewCursor = nil
+			b.requestPass()
+		} else {
+			b.reviewCatalog()
+		}
+	})
+}
+
+// startReview starts again if a review is running.
+func (b *backlog) startReview() {
+	if b.reviewCursor == nil {
+		defer b.reviewCatalog()
+	}
+	b.reviewCursor = &catalog.Cursor{}
 }
 
 // startAttempt needs an owner if the checkpoint may lack a change, or if a duty needs more than the checkpoint.
@@ -188,7 +219,7 @@ func (b *backlog) startAttempt(key string) {
 	if state == nil {
 		return
 	}
-	pendingMask := b.selectUnblocked(b.selectEnabled(catalog.GetOpenDuties(key, state)))
+	pendingMask := b.findStartable(key, state)
 	// A revived group is in service once it has more than one voter.
 	isSettledGroup := !location.IsMoving(state.Record.Configuration) && len(state.Record.Configuration.Members) > 1
 	for duty, worker := range b.scheduler.workers {
@@ -235,7 +266,7 @@ func (b *backlog) wakeGroup(key string, done func()) {
 			replica.UpdateSettledDuties()
 		}
 	}
-	if state := engine.Catalog().FindState(key); b.selectUnblocked(b.selectEnabled(catalog.GetOpenDuties(key, state))) != 0 {
+	if state := engine.Catalog().FindState(key); b.findStartable(key, state) != 0 {
 		engine.Wake(key, state, state.Record, func(*wire.Member) bool { return false }, done)
 	} else {
 		done()

@@ -46,6 +46,7 @@ type ownedDocument struct {
 	scheduler *Scheduler
 	replica   *replication.Replica
 	split     *document.Split
+	residency string
 	duties    [document.DutyCount]dutyState
 	timer     *host.Timer
 	// saveAt is the time of the next Split.SaveMarks, or 0.
@@ -55,7 +56,7 @@ type ownedDocument struct {
 }
 
 func newOwnedDocument(s *Scheduler, replica *replication.Replica, split *document.Split) *ownedDocument {
-	d := &ownedDocument{scheduler: s, replica: replica, split: split}
+	d := &ownedDocument{scheduler: s, replica: replica, split: split, residency: replica.Configuration().Residency}
 	d.timer = s.env.Clock.NewTimer(d.startDueTasks)
 	for duty := range d.duties {
 		state := &d.duties[duty]
@@ -70,6 +71,17 @@ func newOwnedDocument(s *Scheduler, replica *replication.Replica, split *documen
 	return d
 }
 
+func (d *ownedDocument) isEnabled(duty wire.Duty) bool {
+	return d.scheduler.isEnabled(duty) && d.scheduler.workers[duty].GetPolicy(d.residency).Interval > 0
+}
+
+// discardObsoleteMark makes a new bucket get the document as if it had never been archived.
+func (d *ownedDocument) discardObsoleteMark() {
+	if state := &d.duties[wire.Duty_DUTY_ARCHIVE]; state.mark.HistoryId != 0 && state.mark.ArchiveId < d.scheduler.env.ArchiveIDs[d.residency] {
+		state.mark = &wire.DutyMark{Duty: wire.Duty_DUTY_ARCHIVE}
+	}
+}
+
 func (d *ownedDocument) isStopped() bool { return d.scheduler.owned[d.replica] != d }
 
 func (d *ownedDocument) stop() {
@@ -77,7 +89,7 @@ func (d *ownedDocument) stop() {
 	d.split.SetObserver(nil)
 	for duty := range d.duties {
 		state := &d.duties[duty]
-		if state.phase != phaseSettled && d.scheduler.isEnabled(wire.Duty(duty)) {
+		if state.phase != phaseSettled && d.isEnabled(wire.Duty(duty)) {
 			d.scheduler.backlog.notePending(d.replica.Key(), state.pendingSince)
 		}
 		notifyWaiters(state.waiters, nil)
@@ -92,16 +104,17 @@ func notifyWaiters(waiters []func(*wire.DutyMark), mark *wire.DutyMark) {
 
 // HandleChange implements document.Observer.
 func (d *ownedDocument) HandleChange() {
+	d.discardObsoleteMark()
 	for duty, worker := range d.scheduler.workers {
 		state := &d.duties[duty]
-		if !d.scheduler.isEnabled(wire.Duty(duty)) {
+		if !d.isEnabled(wire.Duty(duty)) {
 			continue
 		}
 		if state.phase == phaseSettled && !d.split.IsCovered(state.mark) {
 			state.phase, state.pendingSince = phasePending, d.scheduler.env.Clock.Now()
 		}
 		if state.phase == phasePending {
-			d.timer.RunWithin(d.getDelay(state, worker.GetPolicy()))
+			d.timer.RunWithin(d.getDelay(state, worker.GetPolicy(d.residency)))
 		}
 	}
 }
@@ -124,10 +137,10 @@ func (d *ownedDocument) startDueTasks() {
 		switch {
 		case d.isStopped():
 			return
-		case !d.scheduler.isEnabled(wire.Duty(duty)):
+		case !d.isEnabled(wire.Duty(duty)):
 		case state.phase == phaseFailed:
 			d.timer.RunWithin(state.retryAt - now)
-		case state.phase == phasePending && d.getDelay(state, worker.GetPolicy()) == 0:
+		case state.phase == phasePending && d.getDelay(state, worker.GetPolicy(d.residency)) == 0:
 			d.startTask(state, worker)
 		}
 	}
@@ -151,7 +164,7 @@ func (d *ownedDocument) startTask(state *dutyState, worker Worker) {
 		}
 		notifyWaiters(waiters, mark)
 	}
-	if worker.GetPolicy().IsBlocked || !d.replica.IsInService() || d.split.IsRestoring() {
+	if worker.GetPolicy(d.residency).IsBlocked || !d.replica.IsInService() || d.split.IsRestoring() {
 		finish(nil)
 		return
 	}
@@ -187,7 +200,7 @@ func (d *ownedDocument) finishTask(state *dutyState, mark *wire.DutyMark, starte
 
 func (d *ownedDocument) hasDutyIn(expected phase) bool {
 	for duty := range d.duties {
-		if d.duties[duty].phase == expected && d.scheduler.isEnabled(wire.Duty(duty)) {
+		if d.duties[duty].phase == expected && d.isEnabled(wire.Duty(duty)) {
 			return true
 		}
 	}
@@ -211,7 +224,7 @@ func (d *ownedDocument) runNow(duty wire.Duty, done func(*wire.DutyMark)) {
 func (d *ownedDocument) PrepareClose() bool {
 	for duty, worker := range d.scheduler.workers {
 		state := &d.duties[duty]
-		if state.phase == phasePending && d.scheduler.isEnabled(wire.Duty(duty)) && !worker.GetPolicy().IsBlocked && !state.hasFailed() {
+		if state.phase == phasePending && d.isEnabled(wire.Duty(duty)) && !worker.GetPolicy(d.residency).IsBlocked && !state.hasFailed() {
 			d.isClosing = true
 			d.timer.RunWithin(0)
 		}
@@ -225,10 +238,10 @@ func (s *dutyState) hasFailed() bool { return s.retryAt > max(s.pendingSince, 0)
 // KeepsUnarchived implements document.Observer.
 func (d *ownedDocument) KeepsUnarchived() bool {
 	s := d.scheduler
-	if !s.isEnabled(wire.Duty_DUTY_ARCHIVE) {
+	if !d.isEnabled(wire.Duty_DUTY_ARCHIVE) {
 		return false
 	}
-	policy, state := s.workers[wire.Duty_DUTY_ARCHIVE].GetPolicy(), &d.duties[wire.Duty_DUTY_ARCHIVE]
+	policy, state := s.workers[wire.Duty_DUTY_ARCHIVE].GetPolicy(d.residency), &d.duties[wire.Duty_DUTY_ARCHIVE]
 	isDiskNeeded := s.isDiskLow() && policy.IsBlocked && s.env.Clock.Now()-policy.BlockedSince >= minDiscardingOutage
 	if !isDiskNeeded && d.split.CountBytesAfter(state.mark) < maxUnarchivedBytes {
 		return true
@@ -237,7 +250,7 @@ func (d *ownedDocument) KeepsUnarchived() bool {
 		// Without a mark of this history, the first upload would take the snapshot for one that precedes the archive, and report no gap.
 		state.mark = state.mark.CloneVT()
 		state.mark.HistoryId, _ = d.replica.History()
-		state.mark.Archive = &wire.ArchiveProgress{}
+		state.mark.Archive, state.mark.ArchiveId = &wire.ArchiveProgress{}, s.env.ArchiveIDs[d.residency]
 		d.split.AddMark(state.mark)
 	}
 	return false

@@ -6,6 +6,8 @@
 package duty
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -17,8 +19,8 @@ import (
 
 // Worker does one duty.
 type Worker interface {
-	// GetPolicy is called for each applied entry, so it only returns stored values.
-	GetPolicy() Policy
+	// GetPolicy returns the policy for the documents with residency. It is called for each applied entry, so it only returns stored values.
+	GetPolicy(residency string) Policy
 	// Run does the work for task, and calls done once, in a later event. It passes a mark that Split.NewMark returned before the work read the
 	// document, or nil after a failure. Tasks of one document do not overlap, unless its ownership has ended in between.
 	Run(task Task, done func(*wire.DutyMark))
@@ -71,15 +73,18 @@ type Scheduler struct {
 	engine    *replication.Engine
 	isDiskLow func() bool
 	workers   [document.DutyCount]Worker
-	// enabledMask has a bit for each duty with an interval.
+	// enabledMask has a bit for each duty with an interval for some document.
 	enabledMask uint32
-	owned       map[*replication.Replica]*ownedDocument
-	backlog     backlog
+	// archiveIDs is a copy of host.Environment.ArchiveIDs at the last review.
+	archiveIDs map[string]uint64
+	owned      map[*replication.Replica]*ownedDocument
+	backlog    backlog
 }
 
 // NewScheduler returns a scheduler without workers.
 func NewScheduler(env *host.Environment, links *link.Manager, engine *replication.Engine, isDiskLow func() bool) *Scheduler {
 	s := &Scheduler{env: env, engine: engine, isDiskLow: isDiskLow, owned: map[*replication.Replica]*ownedDocument{}}
+	s.archiveIDs = maps.Clone(env.ArchiveIDs)
 	s.backlog.start(s, links)
 	return s
 }
@@ -90,17 +95,22 @@ func (s *Scheduler) SetWorker(duty wire.Duty, worker Worker) {
 	s.ReviewPolicies()
 }
 
-// ReviewPolicies must follow a change of a worker's Policy.Interval, and the finalization of the cluster version, before
+// ReviewPolicies must follow a change of a worker's Policy.Interval or of an archive's ID, and the finalization of the cluster version, before
 // which no duty is enabled.
 func (s *Scheduler) ReviewPolicies() {
 	previousMask := s.enabledMask
 	s.enabledMask = 0
 	for duty, worker := range s.workers {
-		if worker != nil && worker.GetPolicy().Interval > 0 && s.env.ClusterVersion.IsFinalized() {
+		hasInterval := func(residency string) bool { return worker.GetPolicy(residency).Interval > 0 }
+		if worker != nil && (hasInterval("") || slices.ContainsFunc(s.env.Labels, hasInterval)) && s.env.ClusterVersion.IsFinalized() {
 			s.enabledMask |= 1 << duty
 		}
 	}
-	if s.enabledMask&^previousMask == 0 {
+	hasOtherID := func(residency string) bool { return s.archiveIDs[residency] != s.env.ArchiveIDs[residency] }
+	if hasOtherID("") || slices.ContainsFunc(s.env.Labels, hasOtherID) {
+		s.archiveIDs = maps.Clone(s.env.ArchiveIDs)
+		s.backlog.startReview()
+	} else if s.enabledMask&^previousMask == 0 {
 		return
 	}
 	s.backlog.requestPass()
@@ -139,7 +149,7 @@ func (s *Scheduler) HandleOwnershipStop(replica *replication.Replica) {
 
 // FindMark returns the newest mark of duty, committed or not, or nil unless the duty is enabled and replica is an owner.
 func (s *Scheduler) FindMark(replica *replication.Replica, duty wire.Duty) *wire.DutyMark {
-	if owned := s.owned[replica]; owned != nil && s.isEnabled(duty) {
+	if owned := s.owned[replica]; owned != nil && owned.isEnabled(duty) {
 		return owned.duties[duty].mark
 	}
 	return nil
@@ -147,7 +157,7 @@ func (s *Scheduler) FindMark(replica *replication.Replica, duty wire.Duty) *wire
 
 // RunNow does duty for the changes that replica has applied. done receives the mark that covers them, or nil.
 func (s *Scheduler) RunNow(replica *replication.Replica, duty wire.Duty, done func(*wire.DutyMark)) {
-	if owned := s.owned[replica]; owned != nil && s.isEnabled(duty) {
+	if owned := s.owned[replica]; owned != nil && owned.isEnabled(duty) {
 		owned.runNow(duty, done)
 	} else {
 		done(nil)
@@ -171,7 +181,7 @@ func (s *Scheduler) GetStatistics(duty wire.Duty) (statistics Statistics) {
 		statistics.MaxAge = max(statistics.MaxAge, s.env.Clock.Now()-pendingSince)
 	}
 	for _, owned := range s.owned {
-		if state := &owned.duties[duty]; state.phase != phaseSettled {
+		if state := &owned.duties[duty]; state.phase != phaseSettled && owned.isEnabled(duty) {
 			addDocument(state.pendingSince)
 		}
 	}

@@ -78,11 +78,12 @@ func (ObjectKind) EnumDescriptor() ([]byte, []int) {
 	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{0}
 }
 
-// Archiver is the cluster state's entry for a node that has archive_url.
+// Archiver is the cluster state's entry for a node that has archive_url or residency_archive_urls.
 type Archiver struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	IntervalMs    int64                  `protobuf:"varint,2,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	Buckets       []*ArchiverBucket      `protobuf:"bytes,3,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +132,67 @@ func (x *Archiver) GetIntervalMs() int64 {
 	return 0
 }
 
+func (x *Archiver) GetBuckets() []*ArchiverBucket {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+// ArchiverBucket is an archiver's store for the documents with one residency, which may be empty.
+type ArchiverBucket struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Residency string                 `protobuf:"bytes,1,opt,name=residency,proto3" json:"residency,omitempty"`
+	// The archive's ID, if the bucket lacks the marker with it.
+	MissingId     uint64 `protobuf:"fixed64,2,opt,name=missing_id,json=missingId,proto3" json:"missing_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiverBucket) Reset() {
+	*x = ArchiverBucket{}
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiverBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiverBucket) ProtoMessage() {}
+
+func (x *ArchiverBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiverBucket.ProtoReflect.Descriptor instead.
+func (*ArchiverBucket) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiverBucket) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
+}
+
+func (x *ArchiverBucket) GetMissingId() uint64 {
+	if x != nil {
+		return x.MissingId
+	}
+	return 0
+}
+
 // ObjectName is the part of an object's key after the document. Objects with equal names are interchangeable.
 type ObjectName struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -148,14 +210,16 @@ type ObjectName struct {
 	SnapshotSeq uint64 `protobuf:"varint,9,opt,name=snapshot_seq,json=snapshotSeq,proto3" json:"snapshot_seq,omitempty"`
 	EditTimeMs  int64  `protobuf:"varint,10,opt,name=edit_time_ms,json=editTimeMs,proto3" json:"edit_time_ms,omitempty"`
 	// Random, for OBJECT_KIND_VALUES.
-	UploadId      uint64 `protobuf:"varint,11,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	UploadId uint64 `protobuf:"varint,11,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// Set only in a node's queue of tombstones.
+	Residency     string `protobuf:"bytes,12,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectName) Reset() {
 	*x = ObjectName{}
-	mi := &file_bivane_wire_v1_archive_proto_msgTypes[1]
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +231,7 @@ func (x *ObjectName) String() string {
 func (*ObjectName) ProtoMessage() {}
 
 func (x *ObjectName) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_archive_proto_msgTypes[1]
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +244,7 @@ func (x *ObjectName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectName.ProtoReflect.Descriptor instead.
 func (*ObjectName) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ObjectName) GetKind() ObjectKind {
@@ -260,6 +324,13 @@ func (x *ObjectName) GetUploadId() uint64 {
 	return 0
 }
 
+func (x *ObjectName) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
+}
+
 // ArchiveObject is the content of an object.
 type ArchiveObject struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -268,13 +339,14 @@ type ArchiveObject struct {
 	Values        []*KeyValue   `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
 	EarlierValues []*ObjectName `protobuf:"bytes,3,rep,name=earlier_values,json=earlierValues,proto3" json:"earlier_values,omitempty"`
 	OwnerSite     string        `protobuf:"bytes,4,opt,name=owner_site,json=ownerSite,proto3" json:"owner_site,omitempty"`
+	Residency     string        `protobuf:"bytes,5,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveObject) Reset() {
 	*x = ArchiveObject{}
-	mi := &file_bivane_wire_v1_archive_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +358,7 @@ func (x *ArchiveObject) String() string {
 func (*ArchiveObject) ProtoMessage() {}
 
 func (x *ArchiveObject) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_archive_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +371,7 @@ func (x *ArchiveObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveObject.ProtoReflect.Descriptor instead.
 func (*ArchiveObject) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveObject) GetEntries() []*Entry {
@@ -330,21 +402,31 @@ func (x *ArchiveObject) GetOwnerSite() string {
 	return ""
 }
 
+func (x *ArchiveObject) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
+}
+
 // ArchiveCall asks an archiver to write or to read. With neither, it checks that the archiver can write. An ArchiveResult answers it.
 type ArchiveCall struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	DocumentId string                 `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
 	// The archiver derives the seqs and times of a segment with commands from those.
-	Name          *ObjectName    `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Object        *ArchiveObject `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
-	Query         *HistoryQuery  `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
+	Name   *ObjectName    `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Object *ArchiveObject `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
+	Query  *HistoryQuery  `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
+	// These select the bucket.
+	Residency     string `protobuf:"bytes,5,opt,name=residency,proto3" json:"residency,omitempty"`
+	ArchiveId     uint64 `protobuf:"fixed64,6,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveCall) Reset() {
 	*x = ArchiveCall{}
-	mi := &file_bivane_wire_v1_archive_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +438,7 @@ func (x *ArchiveCall) String() string {
 func (*ArchiveCall) ProtoMessage() {}
 
 func (x *ArchiveCall) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_archive_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +451,7 @@ func (x *ArchiveCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCall.ProtoReflect.Descriptor instead.
 func (*ArchiveCall) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveCall) GetDocumentId() string {
@@ -400,6 +482,20 @@ func (x *ArchiveCall) GetQuery() *HistoryQuery {
 	return nil
 }
 
+func (x *ArchiveCall) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
+}
+
+func (x *ArchiveCall) GetArchiveId() uint64 {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return 0
+}
+
 // HistoryQuery is a read of the archive, after the document's owner has confirmed head.
 type HistoryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +509,7 @@ type HistoryQuery struct {
 
 func (x *HistoryQuery) Reset() {
 	*x = HistoryQuery{}
-	mi := &file_bivane_wire_v1_archive_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +521,7 @@ func (x *HistoryQuery) String() string {
 func (*HistoryQuery) ProtoMessage() {}
 
 func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_archive_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +534,7 @@ func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryQuery.ProtoReflect.Descriptor instead.
 func (*HistoryQuery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistoryQuery) GetRead() *HistoryRead {
@@ -473,7 +569,7 @@ type ArchiveResult struct {
 
 func (x *ArchiveResult) Reset() {
 	*x = ArchiveResult{}
-	mi := &file_bivane_wire_v1_archive_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +581,7 @@ func (x *ArchiveResult) String() string {
 func (*ArchiveResult) ProtoMessage() {}
 
 func (x *ArchiveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_archive_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +594,7 @@ func (x *ArchiveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveResult.ProtoReflect.Descriptor instead.
 func (*ArchiveResult) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ArchiveResult) GetResponse() *Response {
@@ -512,11 +608,16 @@ var File_bivane_wire_v1_archive_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/archive.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"U\n" +
+	"\x1cbivane/wire/v1/archive.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x8f\x01\n" +
 	"\bArchiver\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\x03R\n" +
-	"intervalMs\"\xf4\x02\n" +
+	"intervalMs\x128\n" +
+	"\abuckets\x18\x03 \x03(\v2\x1e.bivane.wire.v1.ArchiverBucketR\abuckets\"M\n" +
+	"\x0eArchiverBucket\x12\x1c\n" +
+	"\tresidency\x18\x01 \x01(\tR\tresidency\x12\x1d\n" +
+	"\n" +
+	"missing_id\x18\x02 \x01(\x06R\tmissingId\"\x92\x03\n" +
 	"\n" +
 	"ObjectName\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.ObjectKindR\x04kind\x12\x1e\n" +
@@ -536,19 +637,24 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"\fedit_time_ms\x18\n" +
 	" \x01(\x03R\n" +
 	"editTimeMs\x12\x1b\n" +
-	"\tupload_id\x18\v \x01(\x04R\buploadId\"\xd4\x01\n" +
+	"\tupload_id\x18\v \x01(\x04R\buploadId\x12\x1c\n" +
+	"\tresidency\x18\f \x01(\tR\tresidency\"\xf2\x01\n" +
 	"\rArchiveObject\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.bivane.wire.v1.EntryR\aentries\x120\n" +
 	"\x06values\x18\x02 \x03(\v2\x18.bivane.wire.v1.KeyValueR\x06values\x12A\n" +
 	"\x0eearlier_values\x18\x03 \x03(\v2\x1a.bivane.wire.v1.ObjectNameR\rearlierValues\x12\x1d\n" +
 	"\n" +
-	"owner_site\x18\x04 \x01(\tR\townerSite\"\xc9\x01\n" +
+	"owner_site\x18\x04 \x01(\tR\townerSite\x12\x1c\n" +
+	"\tresidency\x18\x05 \x01(\tR\tresidency\"\x86\x02\n" +
 	"\vArchiveCall\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +
 	"\x04name\x18\x02 \x01(\v2\x1a.bivane.wire.v1.ObjectNameR\x04name\x125\n" +
 	"\x06object\x18\x03 \x01(\v2\x1d.bivane.wire.v1.ArchiveObjectR\x06object\x122\n" +
-	"\x05query\x18\x04 \x01(\v2\x1c.bivane.wire.v1.HistoryQueryR\x05query\"\x88\x01\n" +
+	"\x05query\x18\x04 \x01(\v2\x1c.bivane.wire.v1.HistoryQueryR\x05query\x12\x1c\n" +
+	"\tresidency\x18\x05 \x01(\tR\tresidency\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x06 \x01(\x06R\tarchiveId\"\x88\x01\n" +
 	"\fHistoryQuery\x12/\n" +
 	"\x04read\x18\x01 \x01(\v2\x1b.bivane.wire.v1.HistoryReadR\x04read\x12/\n" +
 	"\x04head\x18\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryHeadR\x04head\x12\x16\n" +
@@ -575,39 +681,41 @@ func file_bivane_wire_v1_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_wire_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_bivane_wire_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_bivane_wire_v1_archive_proto_goTypes = []any{
-	(ObjectKind)(0),       // 0: bivane.wire.v1.ObjectKind
-	(*Archiver)(nil),      // 1: bivane.wire.v1.Archiver
-	(*ObjectName)(nil),    // 2: bivane.wire.v1.ObjectName
-	(*ArchiveObject)(nil), // 3: bivane.wire.v1.ArchiveObject
-	(*ArchiveCall)(nil),   // 4: bivane.wire.v1.ArchiveCall
-	(*HistoryQuery)(nil),  // 5: bivane.wire.v1.HistoryQuery
-	(*ArchiveResult)(nil), // 6: bivane.wire.v1.ArchiveResult
-	(*Node)(nil),          // 7: bivane.wire.v1.Node
-	(*Entry)(nil),         // 8: bivane.wire.v1.Entry
-	(*KeyValue)(nil),      // 9: bivane.wire.v1.KeyValue
-	(*HistoryRead)(nil),   // 10: bivane.wire.v1.HistoryRead
-	(*HistoryHead)(nil),   // 11: bivane.wire.v1.HistoryHead
-	(*Response)(nil),      // 12: bivane.wire.v1.Response
+	(ObjectKind)(0),        // 0: bivane.wire.v1.ObjectKind
+	(*Archiver)(nil),       // 1: bivane.wire.v1.Archiver
+	(*ArchiverBucket)(nil), // 2: bivane.wire.v1.ArchiverBucket
+	(*ObjectName)(nil),     // 3: bivane.wire.v1.ObjectName
+	(*ArchiveObject)(nil),  // 4: bivane.wire.v1.ArchiveObject
+	(*ArchiveCall)(nil),    // 5: bivane.wire.v1.ArchiveCall
+	(*HistoryQuery)(nil),   // 6: bivane.wire.v1.HistoryQuery
+	(*ArchiveResult)(nil),  // 7: bivane.wire.v1.ArchiveResult
+	(*Node)(nil),           // 8: bivane.wire.v1.Node
+	(*Entry)(nil),          // 9: bivane.wire.v1.Entry
+	(*KeyValue)(nil),       // 10: bivane.wire.v1.KeyValue
+	(*HistoryRead)(nil),    // 11: bivane.wire.v1.HistoryRead
+	(*HistoryHead)(nil),    // 12: bivane.wire.v1.HistoryHead
+	(*Response)(nil),       // 13: bivane.wire.v1.Response
 }
 var file_bivane_wire_v1_archive_proto_depIdxs = []int32{
-	7,  // 0: bivane.wire.v1.Archiver.node:type_name -> bivane.wire.v1.Node
-	0,  // 1: bivane.wire.v1.ObjectName.kind:type_name -> bivane.wire.v1.ObjectKind
-	8,  // 2: bivane.wire.v1.ArchiveObject.entries:type_name -> bivane.wire.v1.Entry
-	9,  // 3: bivane.wire.v1.ArchiveObject.values:type_name -> bivane.wire.v1.KeyValue
-	2,  // 4: bivane.wire.v1.ArchiveObject.earlier_values:type_name -> bivane.wire.v1.ObjectName
-	2,  // 5: bivane.wire.v1.ArchiveCall.name:type_name -> bivane.wire.v1.ObjectName
-	3,  // 6: bivane.wire.v1.ArchiveCall.object:type_name -> bivane.wire.v1.ArchiveObject
-	5,  // 7: bivane.wire.v1.ArchiveCall.query:type_name -> bivane.wire.v1.HistoryQuery
-	10, // 8: bivane.wire.v1.HistoryQuery.read:type_name -> bivane.wire.v1.HistoryRead
-	11, // 9: bivane.wire.v1.HistoryQuery.head:type_name -> bivane.wire.v1.HistoryHead
-	12, // 10: bivane.wire.v1.ArchiveResult.response:type_name -> bivane.wire.v1.Response
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 0: bivane.wire.v1.Archiver.node:type_name -> bivane.wire.v1.Node
+	2,  // 1: bivane.wire.v1.Archiver.buckets:type_name -> bivane.wire.v1.ArchiverBucket
+	0,  // 2: bivane.wire.v1.ObjectName.kind:type_name -> bivane.wire.v1.ObjectKind
+	9,  // 3: bivane.wire.v1.ArchiveObject.entries:type_name -> bivane.wire.v1.Entry
+	10, // 4: bivane.wire.v1.ArchiveObject.values:type_name -> bivane.wire.v1.KeyValue
+	3,  // 5: bivane.wire.v1.ArchiveObject.earlier_values:type_name -> bivane.wire.v1.ObjectName
+	3,  // 6: bivane.wire.v1.ArchiveCall.name:type_name -> bivane.wire.v1.ObjectName
+	4,  // 7: bivane.wire.v1.ArchiveCall.object:type_name -> bivane.wire.v1.ArchiveObject
+	6,  // 8: bivane.wire.v1.ArchiveCall.query:type_name -> bivane.wire.v1.HistoryQuery
+	11, // 9: bivane.wire.v1.HistoryQuery.read:type_name -> bivane.wire.v1.HistoryRead
+	12, // 10: bivane.wire.v1.HistoryQuery.head:type_name -> bivane.wire.v1.HistoryHead
+	13, // 11: bivane.wire.v1.ArchiveResult.response:type_name -> bivane.wire.v1.Response
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_archive_proto_init() }
@@ -625,7 +733,7 @@ func file_bivane_wire_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_archive_proto_rawDesc), len(file_bivane_wire_v1_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,6 +105,8 @@ type ReplicaState struct {
 	SettledGeneration uint64 `protobuf:"varint,341,opt,name=settled_generation,json=settledGeneration,proto3" json:"settled_generation,omitempty"`
 	// The encoded DutyMark of the archive, if no entry up to the checkpoint has carried it.
 	UnloggedMark []byte `protobuf:"bytes,420,opt,name=unlogged_mark,json=unloggedMark,proto3" json:"unlogged_mark,omitempty"`
+	// The DutyMark.archive_id for which the archive's bit of settled_duties holds.
+	SettledArchiveId uint64 `protobuf:"fixed64,500,opt,name=settled_archive_id,json=settledArchiveId,proto3" json:"settled_archive_id,omitempty"`
 	// A copy of the state machine's value replication.SummaryName, or empty. It needs cluster version 5.
 	Summary       []byte `protobuf:"bytes,220,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -286,6 +288,13 @@ func (x *ReplicaState) GetUnloggedMark() []byte {
 		return x.UnloggedMark
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetSettledArchiveId() uint64 {
+	if x != nil {
+		return x.SettledArchiveId
+	}
+	return 0
 }
 
 func (x *ReplicaState) GetSummary() []byte {
@@ -724,8 +733,10 @@ type DutyMark struct {
 	// No change after index has an earlier time.
 	PendingSinceMs int64            `protobuf:"varint,5,opt,name=pending_since_ms,json=pendingSinceMs,proto3" json:"pending_since_ms,omitempty"`
 	Archive        *ArchiveProgress `protobuf:"bytes,6,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For the archive: the ID of the bucket that has the objects.
+	ArchiveId     uint64 `protobuf:"fixed64,7,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DutyMark) Reset() {
@@ -798,6 +809,13 @@ func (x *DutyMark) GetArchive() *ArchiveProgress {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *DutyMark) GetArchiveId() uint64 {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return 0
 }
 
 // ArchiveProgress describes the objects that the archive has of a document.
@@ -1964,6 +1982,8 @@ type PendingUpdates struct {
 	IsOrdered     bool     `protobuf:"varint,8,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
 	AcceptedSizes []uint32 `protobuf:"varint,9,rep,packed,name=accepted_sizes,json=acceptedSizes,proto3" json:"accepted_sizes,omitempty"`
 	HeldSizes     []uint32 `protobuf:"varint,10,rep,packed,name=held_sizes,json=heldSizes,proto3" json:"held_sizes,omitempty"`
+	// The document's label, which the node with the entry has.
+	Residency     string `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2068,11 +2088,18 @@ func (x *PendingUpdates) GetHeldSizes() []uint32 {
 	return nil
 }
 
+func (x *PendingUpdates) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
+}
+
 var File_bivane_disk_v1_disk_proto protoreflect.FileDescriptor
 
 const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\xb8\x06\n" +
+	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\xe7\x06\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -2099,7 +2126,8 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0fcontrol_indexes\x18\x16 \x03(\x04R\x0econtrolIndexes\x12&\n" +
 	"\x0esettled_duties\x18\xd4\x02 \x01(\rR\rsettledDuties\x12.\n" +
 	"\x12settled_generation\x18\xd5\x02 \x01(\x04R\x11settledGeneration\x12$\n" +
-	"\runlogged_mark\x18\xa4\x03 \x01(\fR\funloggedMark\x12\x19\n" +
+	"\runlogged_mark\x18\xa4\x03 \x01(\fR\funloggedMark\x12-\n" +
+	"\x12settled_archive_id\x18\xf4\x03 \x01(\x06R\x10settledArchiveId\x12\x19\n" +
 	"\asummary\x18\xdc\x01 \x01(\fR\asummary\"Z\n" +
 	"\n" +
 	"ClosedTerm\x12\x17\n" +
@@ -2142,7 +2170,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\atime_ms\x18\xd4\x02 \x01(\x03R\x06timeMs\x128\n" +
 	"\n" +
 	"duty_marks\x18\xd5\x02 \x03(\v2\x18.bivane.disk.v1.DutyMarkR\tdutyMarks\x12*\n" +
-	"\x10keeps_unarchived\x18\xd6\x02 \x01(\bR\x0fkeepsUnarchived\"\xf1\x01\n" +
+	"\x10keeps_unarchived\x18\xd6\x02 \x01(\bR\x0fkeepsUnarchived\"\x90\x02\n" +
 	"\bDutyMark\x12(\n" +
 	"\x04duty\x18\x01 \x01(\x0e2\x14.bivane.disk.v1.DutyR\x04duty\x12\x1d\n" +
 	"\n" +
@@ -2150,7 +2178,9 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
 	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\x12(\n" +
 	"\x10pending_since_ms\x18\x05 \x01(\x03R\x0ependingSinceMs\x129\n" +
-	"\aarchive\x18\x06 \x01(\v2\x1f.bivane.disk.v1.ArchiveProgressR\aarchive\"\xc7\x01\n" +
+	"\aarchive\x18\x06 \x01(\v2\x1f.bivane.disk.v1.ArchiveProgressR\aarchive\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\a \x01(\x06R\tarchiveId\"\xc7\x01\n" +
 	"\x0fArchiveProgress\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -2252,7 +2282,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12!\n" +
 	"\fsparse_index\x18\x05 \x01(\x04R\vsparseIndex\x12'\n" +
-	"\x0fcontrol_indexes\x18\x06 \x03(\x04R\x0econtrolIndexes\"\xd0\x02\n" +
+	"\x0fcontrol_indexes\x18\x06 \x03(\x04R\x0econtrolIndexes\"\xef\x02\n" +
 	"\x0ePendingUpdates\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x18\n" +
@@ -2268,7 +2298,8 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0eaccepted_sizes\x18\t \x03(\rR\racceptedSizes\x12\x1d\n" +
 	"\n" +
 	"held_sizes\x18\n" +
-	" \x03(\rR\theldSizes*'\n" +
+	" \x03(\rR\theldSizes\x12\x1d\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tR\tresidency*'\n" +
 	"\x04Duty\x12\x10\n" +
 	"\fDUTY_ARCHIVE\x10\x00\x12\r\n" +
 	"\tDUTY_FEED\x10\x01B/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"

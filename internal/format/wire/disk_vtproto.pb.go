@@ -44,6 +44,7 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r.FirstIndex = m.FirstIndex
 	r.SettledDuties = m.SettledDuties
 	r.SettledGeneration = m.SettledGeneration
+	r.SettledArchiveId = m.SettledArchiveId
 	if rhs := m.Record; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *Record }); ok {
 			r.Record = vtpb.CloneVT()
@@ -245,6 +246,7 @@ func (m *DutyMark) CloneVT() *DutyMark {
 	r.LoggedBytes = m.LoggedBytes
 	r.PendingSinceMs = m.PendingSinceMs
 	r.Archive = m.Archive.CloneVT()
+	r.ArchiveId = m.ArchiveId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -658,6 +660,7 @@ func (m *PendingUpdates) CloneVT() *PendingUpdates {
 	r.HistoryId = m.HistoryId
 	r.ClosedAtUnixMs = m.ClosedAtUnixMs
 	r.IsOrdered = m.IsOrdered
+	r.Residency = m.Residency
 	if rhs := m.Claimed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -713,6 +716,14 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettledArchiveId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SettledArchiveId))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.UnloggedMark) > 0 {
 		i -= len(m.UnloggedMark)
@@ -1373,6 +1384,12 @@ func (m *DutyMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArchiveId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ArchiveId))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.Archive != nil {
 		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
@@ -2539,6 +2556,15 @@ func (m *PendingUpdates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Residency) > 0 {
+		i -= len(m.Residency)
+		copy(dAtA[i:], m.Residency)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Residency)))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.HeldSizes) > 0 {
 		var pksize2 int
 		for _, num := range m.HeldSizes {
@@ -2771,6 +2797,9 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SettledArchiveId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2982,6 +3011,9 @@ func (m *DutyMark) SizeVT() (n int) {
 	if m.Archive != nil {
 		l = m.Archive.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ArchiveId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3468,6 +3500,10 @@ func (m *PendingUpdates) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.Residency)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4032,6 +4068,16 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				m.UnloggedMark = []byte{}
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledArchiveId", wireType)
+			}
+			m.SettledArchiveId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SettledArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5359,6 +5405,16 @@ func (m *DutyMark) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveId", wireType)
+			}
+			m.ArchiveId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8438,6 +8494,38 @@ func (m *PendingUpdates) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldSizes", wireType)
 			}
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Residency = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

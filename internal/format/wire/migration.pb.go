@@ -584,6 +584,7 @@ type TransferHeader struct {
 	SettledDuties     uint32   `protobuf:"varint,12,opt,name=settled_duties,json=settledDuties,proto3" json:"settled_duties,omitempty"`
 	SettledGeneration uint64   `protobuf:"varint,13,opt,name=settled_generation,json=settledGeneration,proto3" json:"settled_generation,omitempty"`
 	UnloggedMark      []byte   `protobuf:"bytes,420,opt,name=unlogged_mark,json=unloggedMark,proto3" json:"unlogged_mark,omitempty"`
+	SettledArchiveId  uint64   `protobuf:"fixed64,500,opt,name=settled_archive_id,json=settledArchiveId,proto3" json:"settled_archive_id,omitempty"`
 	// As in RaftMessage.
 	IsBackground  bool `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -709,6 +710,13 @@ func (x *TransferHeader) GetUnloggedMark() []byte {
 		return x.UnloggedMark
 	}
 	return nil
+}
+
+func (x *TransferHeader) GetSettledArchiveId() uint64 {
+	if x != nil {
+		return x.SettledArchiveId
+	}
+	return 0
 }
 
 func (x *TransferHeader) GetIsBackground() bool {
@@ -1216,7 +1224,7 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	"\x05Relay\x124\n" +
 	"\tfollowers\x18\x01 \x03(\v2\x16.bivane.wire.v1.MemberR\tfollowers\x12(\n" +
 	"\x10last_omitted_seq\x18\x02 \x01(\x04R\x0elastOmittedSeq\x12,\n" +
-	"\x12max_retained_bytes\x18\x03 \x01(\x04R\x10maxRetainedBytes\"\x93\x04\n" +
+	"\x12max_retained_bytes\x18\x03 \x01(\x04R\x10maxRetainedBytes\"\xc2\x04\n" +
 	"\x0eTransferHeader\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
@@ -1233,7 +1241,8 @@ const file_bivane_wire_v1_migration_proto_rawDesc = "" +
 	" \x03(\x04R\x0econtrolIndexes\x12%\n" +
 	"\x0esettled_duties\x18\f \x01(\rR\rsettledDuties\x12-\n" +
 	"\x12settled_generation\x18\r \x01(\x04R\x11settledGeneration\x12$\n" +
-	"\runlogged_mark\x18\xa4\x03 \x01(\fR\funloggedMark\x12#\n" +
+	"\runlogged_mark\x18\xa4\x03 \x01(\fR\funloggedMark\x12-\n" +
+	"\x12settled_archive_id\x18\xf4\x03 \x01(\x06R\x10settledArchiveId\x12#\n" +
 	"\ris_background\x18\v \x01(\bR\fisBackground\"\xa6\x04\n" +
 	"\x05Chunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +

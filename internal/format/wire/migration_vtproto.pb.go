@@ -188,6 +188,7 @@ func (m *TransferHeader) CloneVT() *TransferHeader {
 	r.FirstIndex = m.FirstIndex
 	r.SettledDuties = m.SettledDuties
 	r.SettledGeneration = m.SettledGeneration
+	r.SettledArchiveId = m.SettledArchiveId
 	r.IsBackground = m.IsBackground
 	if rhs := m.ControlIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -786,6 +787,14 @@ func (m *TransferHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettledArchiveId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SettledArchiveId))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.UnloggedMark) > 0 {
 		i -= len(m.UnloggedMark)
@@ -1516,6 +1525,9 @@ func (m *TransferHeader) SizeVT() (n int) {
 	l = len(m.UnloggedMark)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SettledArchiveId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3060,6 +3072,16 @@ func (m *TransferHeader) UnmarshalVT(dAtA []byte) error {
 				m.UnloggedMark = []byte{}
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledArchiveId", wireType)
+			}
+			m.SettledArchiveId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SettledArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

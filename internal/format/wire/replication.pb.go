@@ -479,11 +479,12 @@ type Signal struct {
 	// No client waits for the effect of the signal.
 	IsBackground bool `protobuf:"varint,240,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// In a notice, these are as in ReplicaState, for the entries of history_id up to commit.
-	SettledDuties uint32 `protobuf:"varint,8,opt,name=settled_duties,json=settledDuties,proto3" json:"settled_duties,omitempty"`
-	HistoryId     uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	UnloggedMark  []byte `protobuf:"bytes,10,opt,name=unlogged_mark,json=unloggedMark,proto3" json:"unlogged_mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SettledDuties    uint32 `protobuf:"varint,8,opt,name=settled_duties,json=settledDuties,proto3" json:"settled_duties,omitempty"`
+	HistoryId        uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	UnloggedMark     []byte `protobuf:"bytes,10,opt,name=unlogged_mark,json=unloggedMark,proto3" json:"unlogged_mark,omitempty"`
+	SettledArchiveId uint64 `protobuf:"fixed64,500,opt,name=settled_archive_id,json=settledArchiveId,proto3" json:"settled_archive_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Signal) Reset() {
@@ -591,6 +592,13 @@ func (x *Signal) GetUnloggedMark() []byte {
 		return x.UnloggedMark
 	}
 	return nil
+}
+
+func (x *Signal) GetSettledArchiveId() uint64 {
+	if x != nil {
+		return x.SettledArchiveId
+	}
+	return 0
 }
 
 // Removal tells a node that a committed configuration excludes its replica, or that the home shard
@@ -1472,7 +1480,7 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\xdd\x01 \x01(\x04R\tlastIndex\x12$\n" +
 	"\rapplied_index\x18\xde\x01 \x01(\x04R\fappliedIndex\x12$\n" +
-	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\"\xd5\x02\n" +
+	"\ris_background\x18\xf0\x01 \x01(\bR\fisBackground\"\x84\x03\n" +
 	"\x06Signal\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.bivane.wire.v1.SignalKindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x12\n" +
@@ -1487,7 +1495,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\t \x01(\x06R\thistoryId\x12#\n" +
 	"\runlogged_mark\x18\n" +
-	" \x01(\fR\funloggedMark\"^\n" +
+	" \x01(\fR\funloggedMark\x12-\n" +
+	"\x12settled_archive_id\x18\xf4\x03 \x01(\x06R\x10settledArchiveId\"^\n" +
 	"\aRemoval\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
 	"\rdiscards_copy\x18\x02 \x01(\bR\fdiscardsCopy\"l\n" +

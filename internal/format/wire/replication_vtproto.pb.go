@@ -99,6 +99,7 @@ func (m *Signal) CloneVT() *Signal {
 	r.IsBackground = m.IsBackground
 	r.SettledDuties = m.SettledDuties
 	r.HistoryId = m.HistoryId
+	r.SettledArchiveId = m.SettledArchiveId
 	if rhs := m.UnloggedMark; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -670,6 +671,14 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettledArchiveId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SettledArchiveId))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.IsBackground {
 		i--
@@ -1669,6 +1678,9 @@ func (m *Signal) SizeVT() (n int) {
 	}
 	if m.IsBackground {
 		n += 3
+	}
+	if m.SettledArchiveId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2747,6 +2759,16 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackground = bool(v != 0)
+		case 500:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledArchiveId", wireType)
+			}
+			m.SettledArchiveId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SettledArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

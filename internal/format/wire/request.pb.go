@@ -1651,6 +1651,7 @@ type HistoryHead struct {
 	// An ordinary read gives the version.
 	IsInLog       bool        `protobuf:"varint,8,opt,name=is_in_log,json=isInLog,proto3" json:"is_in_log,omitempty"`
 	Ancestors     []*Ancestor `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Residency     string      `protobuf:"bytes,10,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,6 +1747,13 @@ func (x *HistoryHead) GetAncestors() []*Ancestor {
 		return x.Ancestors
 	}
 	return nil
+}
+
+func (x *HistoryHead) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
 }
 
 // Version is an edit after which editing paused, and the sorted subjects of the edits since the previous version.
@@ -3412,6 +3420,8 @@ type Response struct {
 	HistoryHead  *HistoryHead `protobuf:"bytes,340,opt,name=history_head,json=historyHead,proto3" json:"history_head,omitempty"`
 	Versions     []*Version   `protobuf:"bytes,341,rep,name=versions,proto3" json:"versions,omitempty"`
 	MoreVersions bool         `protobuf:"varint,342,opt,name=more_versions,json=moreVersions,proto3" json:"more_versions,omitempty"`
+	// For Create: Configuration.residency.
+	Residency string `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
 	// Set if the request was slow at the responder.
 	Timing *Timing `protobuf:"bytes,480,opt,name=timing,proto3" json:"timing,omitempty"`
 	// For Request.accepts_interim: the read is confirmed, and its real response follows. No other field is set.
@@ -3679,6 +3689,13 @@ func (x *Response) GetMoreVersions() bool {
 		return x.MoreVersions
 	}
 	return false
+}
+
+func (x *Response) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
 }
 
 func (x *Response) GetTiming() *Timing {
@@ -4737,7 +4754,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0elists_versions\x18\x05 \x01(\bR\rlistsVersions\x12\x16\n" +
 	"\x06before\x18\x06 \x01(\x04R\x06beforeB\t\n" +
 	"\a_at_seqB\b\n" +
-	"\x06_limit\"\x94\x02\n" +
+	"\x06_limit\"\xb2\x02\n" +
 	"\vHistoryHead\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4748,7 +4765,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x1a\n" +
 	"\x06at_seq\x18\a \x01(\x04H\x00R\x05atSeq\x88\x01\x01\x12\x1a\n" +
 	"\tis_in_log\x18\b \x01(\bR\aisInLog\x126\n" +
-	"\tancestors\x18\t \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestorsB\t\n" +
+	"\tancestors\x18\t \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\x12\x1c\n" +
+	"\tresidency\x18\n" +
+	" \x01(\tR\tresidencyB\t\n" +
 	"\a_at_seq\"P\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x17\n" +
@@ -4876,7 +4895,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xf6\v\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\x95\f\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -4921,7 +4940,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x12is_stop_registered\x18\xc8\x01 \x01(\bR\x10isStopRegistered\x12?\n" +
 	"\fhistory_head\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryHeadR\vhistoryHead\x124\n" +
 	"\bversions\x18\xd5\x02 \x03(\v2\x17.bivane.wire.v1.VersionR\bversions\x12$\n" +
-	"\rmore_versions\x18\xd6\x02 \x01(\bR\fmoreVersions\x12/\n" +
+	"\rmore_versions\x18\xd6\x02 \x01(\bR\fmoreVersions\x12\x1d\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tR\tresidency\x12/\n" +
 	"\x06timing\x18\xe0\x03 \x01(\v2\x16.bivane.wire.v1.TimingR\x06timing\x12\x1e\n" +
 	"\n" +
 	"is_interim\x18\xe1\x03 \x01(\bR\tisInterim\"9\n" +

@@ -499,6 +499,7 @@ func (m *HistoryHead) CloneVT() *HistoryHead {
 	r.Flags = m.Flags
 	r.TimeMs = m.TimeMs
 	r.IsInLog = m.IsInLog
+	r.Residency = m.Residency
 	if rhs := m.AtSeq; rhs != nil {
 		tmpVal := *rhs
 		r.AtSeq = &tmpVal
@@ -1114,6 +1115,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsStopRegistered = m.IsStopRegistered
 	r.HistoryHead = m.HistoryHead.CloneVT()
 	r.MoreVersions = m.MoreVersions
+	r.Residency = m.Residency
 	r.Timing = m.Timing.CloneVT()
 	r.IsInterim = m.IsInterim
 	if rhs := m.Acks; rhs != nil {
@@ -2780,6 +2782,13 @@ func (m *HistoryHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Residency) > 0 {
+		i -= len(m.Residency)
+		copy(dAtA[i:], m.Residency)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Residency)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.Ancestors) > 0 {
 		for iNdEx := len(m.Ancestors) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Ancestors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4384,6 +4393,15 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Residency) > 0 {
+		i -= len(m.Residency)
+		copy(dAtA[i:], m.Residency)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Residency)))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.IsInterim {
 		i--
@@ -6117,6 +6135,10 @@ func (m *HistoryHead) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.Residency)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6814,6 +6836,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IsInterim {
 		n += 3
+	}
+	l = len(m.Residency)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10408,6 +10434,38 @@ func (m *HistoryHead) UnmarshalVT(dAtA []byte) error {
 			if err := m.Ancestors[len(m.Ancestors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Residency = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -14830,6 +14888,38 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInterim = bool(v != 0)
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Residency = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

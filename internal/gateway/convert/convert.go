@@ -44,6 +44,9 @@ func Location(found *wire.Location) *protocol.Location {
 		Owner: location.Owner(record).GetSite(), Epoch: record.Epoch, Path: found.Path, Reason: found.Reason, SizeBytes: found.SizeBytes,
 		FenceCount: found.FenceCount, SnapshotIndex: new(found.SnapshotIndex),
 	}
+	if residency := record.Configuration.Residency; residency != "" {
+		converted.Residency = &residency
+	}
 	otherHalf := wire.Role_ROLE_INCOMING
 	if location.FindMember(record.Configuration, record.OwnerId).GetRole() == wire.Role_ROLE_INCOMING {
 		otherHalf = wire.Role_ROLE_OUTGOING

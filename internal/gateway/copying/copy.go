@@ -33,6 +33,8 @@ type Request struct {
 	SourceID, TargetID string
 	// AtSeq is nil for the present content.
 	AtSeq *uint64
+	// Residency, which may be nil, is that of the client. The copy of a document with a label has that label.
+	Residency *wire.Residency
 }
 
 // GetSourcePermission returns what the copy needs on its source. It needs auth.Write on its target.
@@ -93,6 +95,9 @@ func (c *copier) readSource() *protocol.Error {
 		page := response.Page
 		if isFirst {
 			historyID, endSeq = page.HistoryId, page.Seq
+			if failure := c.inheritResidency(page.Residency); failure != nil {
+				return failure
+			}
 		}
 		if page.Snapshot != nil {
 			c.content.Snapshot = &wire.Snapshot{Seq: page.Snapshot.Seq, Data: page.Snapshot.Data, IsOpaque: page.Snapshot.IsOpaque || response.IsSnapshotOpaque}
@@ -105,6 +110,15 @@ func (c *copier) readSource() *protocol.Error {
 		}
 	}
 	return nil
+}
+
+func (c *copier) inheritResidency(label string) *protocol.Error {
+	if label == "" {
+		return nil
+	}
+	failure := c.Residency.CheckDocument(label)
+	c.Residency = &wire.Residency{Label: label, IsRequired: true}
+	return problem.FromWire(failure)
 }
 
 // listParts depends on the content alone, and so does its result restoreID. A repeated request can thus finish an interrupted one.
@@ -131,7 +145,7 @@ func (c *copier) writeTarget() (isNew bool, failure *protocol.Error) {
 	runID := max(rand.Uint64(), 1)
 	for index, deadline := 0, time.Now(); index < len(parts); {
 		restore := &wire.Restore{RestoreId: restoreID, RunId: runID, PartIndex: uint32(index), PartCount: uint32(len(parts)), Part: parts[index], IsCopy: true}
-		switch response, failure := c.submitRequest(c.TargetID, &wire.Request{Operation: &wire.Request_Restore{Restore: restore}}); {
+		switch response, failure := c.submitRequest(c.TargetID, &wire.Request{Residency: c.Residency, Operation: &wire.Request_Restore{Restore: restore}}); {
 		case failure == nil:
 			index, deadline, isNew = index+1, time.Now().Add(partTimeout), !response.IsPartRepeated
 		case failure.Retryable && time.Now().Before(deadline):

@@ -100,7 +100,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 		return nil, failure
 	}
 	responses, interims := make(chan *wire.Response, 1), make(chan struct{}, 1)
-	request.HistoryId, request.Tenant = c.target.HistoryID, uint32(c.target.Tenant)
+	request.HistoryId, request.Tenant, request.Residency = c.target.HistoryID, uint32(c.target.Tenant), c.target.Residency
 	request.SetElapsed(time.Since(c.receivedAt))
 	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) {
 		if !response.IsInterim {

@@ -55,7 +55,8 @@ var (
 		permission: auth.Read, serve: (*call).readDocument, parameters: []string{"after", "limit", "known_seq", "at_seq", "at_time"},
 	}
 	appendEndpoint = endpoint{
-		permission: auth.Write, serve: (*call).appendEdit, parameters: []string{"client_id", "client_seq", "expected_seq", "known_seq"}, hasBody: true,
+		permission: auth.Write, serve: (*call).appendEdit, parameters: []string{"client_id", "client_seq", "expected_seq", "known_seq", "residency"},
+		hasBody: true,
 	}
 	snapshotEndpoint = endpoint{
 		permission: auth.Snapshot, serve: (*call).writeSnapshot, parameters: []string{"seq", "fence_count", "is_retry", "snapshot_index"}, hasBody: true,
@@ -68,7 +69,7 @@ var (
 // endpoints is indexed by the path after the document ID, and then by method.
 var endpoints = map[string]map[string]endpoint{
 	"": {
-		http.MethodPut:    {permission: auth.Write, serve: (*call).createOrCopy, parameters: []string{"copy_from", "at_seq"}},
+		http.MethodPut:    {permission: auth.Write, serve: (*call).createOrCopy, parameters: []string{"copy_from", "at_seq", "residency"}},
 		http.MethodGet:    readEndpoint,
 		http.MethodHead:   readEndpoint,
 		http.MethodDelete: {permission: auth.Admin, serve: (*call).deleteDocument},
@@ -96,7 +97,7 @@ func (h *Handler) ServeCollection(w http.ResponseWriter, r *http.Request) {
 		} else if r.Method != http.MethodPost {
 			return problem.RefuseMethod(w, r, http.MethodGet, http.MethodPost)
 		}
-		selected := endpoint{permission: auth.Write, serve: (*call).createWithGeneratedID, parameters: []string{"prefix"}}
+		selected := endpoint{permission: auth.Write, serve: (*call).createWithGeneratedID, parameters: []string{"prefix", "residency"}}
 		query := parseQuery(r.URL.RawQuery, selected.parameters)
 		prefix, _ := query.getString("prefix")
 		c.target.DocumentID, failure = convert.DrawIDStem(prefix)
@@ -155,6 +156,11 @@ func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 	defer c.watchRevocation(grant, auth.Scope{ID: c.target.DocumentID, IsPrefix: selected.isForPrefix})()
 	if failure = c.parseInput(selected); failure != nil {
 		return failure
+	}
+	if selected.permission == auth.Write {
+		if c.target.Residency, failure = grant.ResolveResidency(c.query.getOptionalString("residency")); failure != nil {
+			return failure
+		}
 	}
 	class := admission.Read
 	if selected.hasBody {

@@ -85,7 +85,7 @@ func (c *call) listVersions() *protocol.Error {
 // createOrCopy serves a PUT.
 func (c *call) createOrCopy() *protocol.Error {
 	sourceID, isCopy := c.query.getString("copy_from")
-	request := copying.Request{SourceID: sourceID, TargetID: c.target.DocumentID, AtSeq: c.query.getNumber("at_seq", 0)}
+	request := copying.Request{SourceID: sourceID, TargetID: c.target.DocumentID, AtSeq: c.query.getNumber("at_seq", 0), Residency: c.target.Residency}
 	switch {
 	case !isCopy && request.AtSeq == nil:
 		return c.createDocument()

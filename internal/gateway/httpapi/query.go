@@ -85,3 +85,11 @@ func (q *query) getFence() *protocol.Fence {
 	}
 	return nil
 }
+
+// getOptionalString returns nil for a missing parameter.
+func (q *query) getOptionalString(name string) *string {
+	if value, isPresent := q.getString(name); isPresent {
+		return &value
+	}
+	return nil
+}

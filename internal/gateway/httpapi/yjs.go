@@ -37,6 +37,8 @@ type Target struct {
 	HistoryID uint64
 	Subject   string
 	Tenant    admission.Tenant
+	// Residency is nil unless the request is a write, and it or its token has a label.
+	Residency *wire.Residency
 	// IsBot is set if the token's edits do not affect placement.
 	IsBot bool
 	// MayAppend is set if the token of an HTTP request grants write.
@@ -66,7 +68,7 @@ type Compaction struct {
 var yjsEndpoints = map[string]endpoint{
 	http.MethodGet:   {permission: auth.Read, serve: (*call).refusePlainGet},
 	http.MethodPost:  {permission: auth.Write, serve: (*call).compactYjsDocument, parameters: []string{"gc", "min_seq"}},
-	http.MethodPatch: {permission: auth.Write, serve: (*call).storeYjsUpdate, parameters: []string{"gc"}, hasBody: true},
+	http.MethodPatch: {permission: auth.Write, serve: (*call).storeYjsUpdate, parameters: []string{"gc", "residency"}, hasBody: true},
 }
 
 // ServeYjsDocument serves a request to /yjs/ that is not a WebSocket handshake.

@@ -41,7 +41,8 @@ func (c *connection) handleCopy(id uint32, request *protocol.Request) {
 	_, sourceRefusal := c.config.Verifier.Authorize(operation.SourceToken, copied.SourceID, copied.GetSourcePermission())
 	failure := cmp.Or(validateRequest(request), protocol.ValidateDocumentID(copied.SourceID), targetRefusal, sourceRefusal)
 	if failure == nil {
-		failure = c.checkTenant(grant.Tenant(), admission.Read)
+		copied.Residency, failure = grant.ResolveResidency(request.Residency)
+		failure = cmp.Or(failure, c.checkTenant(grant.Tenant(), admission.Read))
 	}
 	if failure != nil {
 		c.sendResponse(id, &protocol.Response{Error: failure})

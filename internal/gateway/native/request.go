@@ -16,6 +16,10 @@ import (
 const requestMemoryBytes = 2 << 10
 
 func (c *connection) handleRequest(id uint32, request *protocol.Request) {
+	if request.Residency != nil && request.GetCreate() == nil && request.GetCopy() == nil && request.GetStoreYjsUpdate() == nil {
+		c.sendResponse(id, &protocol.Response{Error: protocol.NewError(protocol.CodeInvalidRequest, "residency requires an operation that creates a document")})
+		return
+	}
 	if request.GetStoreYjsUpdate() != nil || request.GetCompactYjsDocument() != nil {
 		c.handleYjsRequest(id, request)
 		return
@@ -37,6 +41,9 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) {
 		var grant *auth.Grant
 		if grant, failure = authorize(request.Token, request.DocumentId, permission); failure == nil {
 			converted.Tenant, failure = uint32(grant.Tenant()), c.checkTenant(grant.Tenant(), admission.Read)
+		}
+		if failure == nil && permission == auth.Write {
+			converted.Residency, failure = grant.ResolveResidency(request.Residency)
 		}
 	}
 	if failure != nil {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -59,11 +60,20 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	if open.GetKeepDeleted() && (!open.Editor || !s.isYjs) {
 		failure = protocol.NewError(protocol.CodeInvalidRequest, "keep_deleted requires editor and yjs")
 	}
+	if open.Residency != nil && !open.Editor {
+		failure = protocol.NewError(protocol.CodeInvalidRequest, "residency requires editor")
+	}
 	if failure == nil {
 		failure = c.spillOpen()
 	}
 	if failure == nil {
 		failure = s.authorizeToken(open.Token)
+	}
+	var residency *wire.Residency
+	if failure == nil && open.Editor {
+		if residency, failure = s.grant.ResolveResidency(open.Residency); failure != nil {
+			s.stopWatch()
+		}
 	}
 	if failure != nil {
 		s.sendClosed(failure)
@@ -79,7 +89,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	s.subject = s.grant.Subject()
 	options := service.OpenOptions{
 		DocumentID: open.DocumentId, ClientID: open.ClientId, Editor: open.Editor, After: open.After, SkipHistory: open.SkipHistory,
-		Subject: s.subject, Tenant: s.tenant, HistoryID: open.HistoryId, KeepsDeleted: open.GetKeepDeleted(),
+		Subject: s.subject, Tenant: s.tenant, HistoryID: open.HistoryId, KeepsDeleted: open.GetKeepDeleted(), Residency: residency,
 		IsBot: s.grant.IsBot(), IsHidden: open.GetHidden(), IsProvisional: open.GetProvisional(), Elapsed: c.socket.GetInputWait(),
 	}
 	// Both are hints, so unusable values are dropped.

@@ -35,7 +35,8 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) {
 	grant, refusal := c.config.Verifier.Authorize(request.Token, request.DocumentId, auth.Write)
 	if refusal = cmp.Or(validateRequest(request), refusal); refusal == nil {
 		target.Subject, target.IsBot, target.Tenant = grant.Subject(), grant.IsBot(), grant.Tenant()
-		refusal = c.checkTenant(target.Tenant, admission.Read)
+		target.Residency, refusal = grant.ResolveResidency(request.Residency)
+		refusal = cmp.Or(refusal, c.checkTenant(target.Tenant, admission.Read))
 	}
 	switch {
 	case store != nil:

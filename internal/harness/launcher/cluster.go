@@ -39,7 +39,8 @@ type Config struct {
 	// FindCentralSite returns the index of the central_site of the nodes of a site. The placement "central" requires it.
 	FindCentralSite func(siteIndex int) int
 	ReplicaCount    int
-	// HasRegionLabels gives each node its site's region as a label. Release 0.3.0 refuses that setting.
+	// HasRegionLabels gives each node its site's region as a label, which release 0.3.0 refuses. An archiver then keeps
+	// the documents with that label in the directory archive-REGION.
 	HasRegionLabels bool
 	// ArchiveURL, unless it is empty, makes archivers of the nodes at the sites that IsArchiverSite selects, or of all if that is nil.
 	ArchiveURL      string

@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/harness/emulation"
 	"github.com/bivane/fabric/internal/storage"
+	"github.com/bivane/fabric/internal/storage/objectstore"
 )
 
 const (
@@ -115,6 +116,10 @@ func (n *Node) writeConfig() error {
 	}
 	if n.isArchiver() {
 		values["archive_url"] = c.config.ArchiveURL
+		if region := c.config.Map.Sites[n.SiteIndex].Region; c.config.HasRegionLabels && region != "" {
+			directory := objectstore.FormatDirectoryURL(filepath.Join(c.config.Directory, "archive-"+region))
+			values["residency_archive_urls"] = []string{region + "=" + directory}
+		}
 		if c.config.ArchiveInterval != 0 {
 			values["archive_interval"] = c.config.ArchiveInterval.String()
 		}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
 )
 
 const (
@@ -29,7 +31,8 @@ func (c *cluster) getArchiveConfig(node *world.Node) archive.Config {
 		return archive.Config{}
 	}
 	return archive.Config{
-		Store: c.Objects, Interval: archiveInterval, HistoryRetention: archive.DefaultHistoryRetention, DeletedRetention: archive.DefaultDeletedRetention,
+		ResidencyStores: map[string]host.ObjectStore{residencyLabel: c.labelledObjects},
+		Store:           c.Objects, Interval: archiveInterval, HistoryRetention: archive.DefaultHistoryRetention, DeletedRetention: archive.DefaultDeletedRetention,
 	}
 }
 
@@ -46,10 +49,13 @@ func (c *cluster) checkArchive() {
 	if !first.Environment().ClusterVersion.IsFinalized() {
 		return
 	}
-	c.Objects.Faults = world.ObjectFaults{}
+	c.Objects.Faults, c.labelledObjects.Faults = world.ObjectFaults{}, world.ObjectFaults{}
 	clusterID := getFabric(first).Membership().ClusterID()
 	for _, d := range c.documents {
-		c.waitUntil("not archived", archiveTimeout, func() error { return d.checkArchivedEdits(clusterID) })
+		if d.residency == nil || slices.ContainsFunc(archivers, hasLabel) {
+			c.waitUntil("not archived", archiveTimeout, func() error { return d.checkArchivedEdits(clusterID) })
+		}
+		d.checkArchiveResidency(clusterID)
 	}
 }
 
@@ -57,14 +63,14 @@ func (d *document) checkArchivedEdits(clusterID uint64) error {
 	// What was replaced or deleted before the finalization is not archived.
 	isComplete := !d.config.fabric.StartsUnfinalized
 	if d.isDeleted() {
-		if listing, err := history.ListDocument(d.Objects, clusterID, d.id); err != nil || isComplete && !listing.IsDeleted(history.Latest) {
+		if listing, err := history.ListDocument(d.getObjectStore(), clusterID, d.id); err != nil || isComplete && !listing.IsDeleted(history.Latest) {
 			return fmt.Errorf("%s has no tombstone", d.id)
 		}
 		return nil
 	}
 	readPage := func(after, seq uint64) *wire.Response {
 		head := &wire.HistoryHead{Seq: seq, AtSeq: &seq, HistoryId: location.GetHistoryID(d.group.Configuration())}
-		return history.AnswerQuery(d.Objects, clusterID, d.id, &wire.HistoryQuery{Read: &wire.HistoryRead{After: after}, Head: head})
+		return history.AnswerQuery(d.getObjectStore(), clusterID, d.id, &wire.HistoryQuery{Read: &wire.HistoryRead{After: after}, Head: head})
 	}
 	for after, lastSeq := uint64(0), d.group.Seq(); after < lastSeq; {
 		endSeq := lastSeq

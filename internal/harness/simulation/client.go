@@ -65,7 +65,7 @@ func (d *document) newClient(kind clientKind) *client {
 	c := &client{document: d, kind: kind, name: fmt.Sprint("client", d.counters["client.added"]), expectedSeqs: map[uint64][]uint64{}}
 	c.reader = d.history.BeginRead(c.name, 0)
 	c.Client = d.NewClient(testbed.ClientConfig{
-		Options:    service.OpenOptions{DocumentID: d.id, ClientID: c.name, Editor: kind == editorClient},
+		Options:    service.OpenOptions{DocumentID: d.id, ClientID: c.name, Editor: kind == editorClient, Residency: d.residency},
 		HasSession: kind == editorClient || kind == viewerClient, History: d.history,
 		OnConnect: c.handleConnect, OnAppend: c.observeAppend, OnOpened: c.handleOpened, OnPage: c.handlePage, OnError: c.handleError,
 	})

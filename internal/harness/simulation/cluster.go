@@ -31,6 +31,8 @@ type clusterConfig struct {
 	documentIDs []string
 	trace       io.Writer
 	hasArchive  bool
+	// labelledSites names the sites whose nodes, and whose replacements, have residencyLabel.
+	labelledSites []string
 }
 
 // cluster is a fabric on a simulated world, with its monitor and its documents' histories.
@@ -41,6 +43,8 @@ type cluster struct {
 	checker   *checker.Checker
 	documents []*document
 	machines  []*machine // by node index
+	// labelledObjects is the archive of the documents with residencyLabel.
+	labelledObjects *world.ObjectStore
 	// lastDocumentNumber is the last ID that addDocument has tried.
 	lastDocumentNumber int
 	// convergedNodeCount is the number of nodes that existed when the cluster was last fully joined.
@@ -75,10 +79,11 @@ func newCluster(config clusterConfig) *cluster {
 	}
 	c.Cluster = testbed.New(testbed.Config{
 		World: config.world, Sites: config.sites.Sites, SiteRTT: config.sites.RTT, ExtraRTT: c.getExtraRTT, NewProgram: c.newProgram,
+		ListLabels: c.listLabels,
 	})
 	c.config, c.monitor = config, invariant.NewMonitor(c.reportViolation)
-	if config.hasArchive {
-		c.Objects.Faults = objectFaults
+	if c.labelledObjects = world.NewObjectStore(^config.world.Seed); config.hasArchive {
+		c.Objects.Faults, c.labelledObjects.Faults = objectFaults, objectFaults
 	}
 	c.OnSend, c.OnReceive, c.OnDuplicate = c.handleSend, c.handleReceive, c.handleDuplicate
 	c.checker = &checker.Checker{FailureDomains: c.FailureDomains, Report: func(violation checker.Violation) {

@@ -18,8 +18,10 @@ import (
 type document struct {
 	*cluster
 	id, key string
-	history *checker.Document
-	group   *invariant.Group
+	// residency, which may be nil, is that of every request that may create the document.
+	residency *wire.Residency
+	history   *checker.Document
+	group     *invariant.Group
 	// isCreated is set once a response has said that its request created the document.
 	isCreated bool
 	// snapshots holds every snapshot that was sent. No two are equal, and those at largeSnapshotSeqs are large.
@@ -37,7 +39,8 @@ func (c *cluster) trackDocument(id string) *document {
 	d := &document{
 		cluster: c, id: id, key: key, history: c.checker.NewDocument(id), group: c.monitor.GetGroup(key), openRequestCounts: map[invariant.Effect]int{},
 	}
-	c.documents = append(c.documents, d)
+	d.residency = c.chooseResidency()
+	c.documents, d.group.Residency = append(c.documents, d), d.residency.GetLabel()
 	d.group.OnEffect = d.checkEffect
 	return d
 }
@@ -57,6 +60,9 @@ func (d *document) isDeleted() bool { return d.group.Configuration().GetDeleted(
 
 // submitRequest sends request to node. done is not called if the node stops first.
 func (d *document) submitRequest(node *world.Node, request *wire.Request, done func(*wire.Response)) {
+	if request.CreatesDocument() {
+		request.Residency = d.residency
+	}
 	testbed.ConnectTo(node).Submit(d.id, request, d.wrapCallback(node, done))
 }
 

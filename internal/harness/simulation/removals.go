@@ -205,7 +205,8 @@ func (c *cluster) countFailureDomains(nodes []*world.Node) int {
 func (c *cluster) addReplacements(leaving []*world.Node) {
 	for _, node := range leaving {
 		remaining := c.listRemainingNodes(leaving)
-		if count := c.countFailureDomains(remaining); count < c.config.fabric.ReplicaCount && count < c.countFailureDomains(append(remaining, node)) {
+		count := c.countFailureDomains(remaining)
+		if count < c.config.fabric.ReplicaCount && count < c.countFailureDomains(append(remaining, node)) || c.lacksLabelledDomain(remaining, node) {
 			site := fmt.Sprint(replacementSitePrefix, len(c.Nodes()), "-")
 			c.AddSite(site, c.GetSiteIndex(node))
 			replacement := c.startNode(site+"1", site)

@@ -36,6 +36,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	config := drawClusterConfig(seed)
 	config.trace = trace
 	config.hasArchive = seed%archiveSeedInterval == 0
+	config.drawLabels()
 	c := newCluster(config)
 	return c.runToEnd(c.runRounds)
 }

@@ -28,6 +28,7 @@ func TestFixedSeedsHaveNoViolationAndReachEveryStep(t *testing.T) {
 		"client.ERROR_CODE_DELETED", "client.ERROR_CODE_NOT_FOUND", "client.ERROR_CODE_SITE_ISOLATED", "fault.at_protocol_step",
 		"fault.clean_stop", "removal.site", "removal.drained", "removal.lost", "removal.forced", countedBatch, countedBackground,
 		"move.CLOSED_STEP_KIND_VOTE", "move.CLOSED_STEP_KIND_COMMIT", "move.CLOSED_STEP_KIND_TAKE_OWNERSHIP", "move.CLOSED_STEP_KIND_RELEASE",
+		"residency.document",
 	}, triggerSteps...)
 	for _, entry := range slices.Concat(outages, disturbances, overloads, nodeRemovals, diskLosses) {
 		expected = append(expected, "fault."+entry.choice.name)

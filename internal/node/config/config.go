@@ -58,6 +58,7 @@ type Config struct {
 	EmulationFile                                          string
 
 	ArchiveURL                                          string
+	ResidencyArchiveURLs                                []string
 	ArchiveInterval, HistoryRetention, DeletedRetention time.Duration
 
 	// Reload loads the same file, variables and flags again. It is nil unless Load has returned the Config.
@@ -106,6 +107,7 @@ func (c *Config) bindKeys() *pflag.FlagSet {
 	keys.IntVar(&c.MaxConnections, "max-connections", socket.DefaultMaxConnections, "limit on WebSocket connections")
 	keys.IntVar(&c.MessagesPerSecond, "messages-per-second", socket.DefaultMessagesPerSecond, "rate limit of a WebSocket connection")
 	keys.StringVar(&c.ArchiveURL, "archive-url", "", "s3://BUCKET/PREFIX or file:///PATH of the archive; it makes this node an archiver")
+	keys.StringSliceVar(&c.ResidencyArchiveURLs, "residency-archive-urls", nil, "LABEL=URL of the archive for each of some labels, whose documents archive-url never gets")
 	keys.DurationVar(&c.ArchiveInterval, "archive-interval", archive.DefaultInterval, "with archive-url: longest time before an edit is uploaded")
 	keys.DurationVar(&c.HistoryRetention, "history-retention", archive.DefaultHistoryRetention, "with archive-url: how long replaced content is kept")
 	keys.DurationVar(&c.DeletedRetention, "deleted-retention", archive.DefaultDeletedRetention, "with archive-url: how long a deleted document can be restored")

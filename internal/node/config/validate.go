@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/gateway/origin"
 	"github.com/bivane/fabric/internal/storage/objectstore"
@@ -32,11 +31,7 @@ func (c *Config) validateKeys() (err error) {
 	check("ca_file", checkPresent(c.CAFile))
 	check("cert_file", checkPresent(c.CertFile))
 	check("key_file", checkPresent(c.KeyFile))
-	for _, label := range c.Labels {
-		if failure := protocol.ValidateLabel(label); failure != nil {
-			check("labels", errors.New(failure.Message))
-		}
-	}
+	check("labels", checkLabels(c.Labels))
 	for _, seed := range c.Seeds {
 		check("seeds", checkDialAddress(seed))
 	}
@@ -77,6 +72,8 @@ func (c *Config) validateKeys() (err error) {
 		_, urlError := objectstore.Open(context.Background(), c.ArchiveURL)
 		check("archive_url", urlError)
 	}
+	_, storeError := c.OpenResidencyStores(context.Background())
+	check("residency_archive_urls", storeError)
 	check("archive_interval", checkDuration(c.ArchiveInterval, archive.MinInterval))
 	check("history_retention", checkDuration(c.HistoryRetention, time.Second))
 	check("deleted_retention", checkDuration(c.DeletedRetention, time.Second))

@@ -31,6 +31,8 @@ func (c *cluster) getArchiveConfig(node *wire.Node) archive.Config {
 	config := c.archiveConfig
 	if config.Interval > 0 && slices.ContainsFunc(archiverSiteIndexes, func(index int) bool { return getSiteName(index) == node.Site }) {
 		config.Store = c.Objects
+	} else {
+		config.ResidencyStores = nil
 	}
 	return config
 }

@@ -43,6 +43,9 @@ type cluster struct {
 	startsUnfinalized         bool
 	// archiveConfig, if it has an interval, makes archivers of the nodes of archiverSiteIndexes.
 	archiveConfig archive.Config
+	// labelledSiteIndexes have the label "inside". With followsEditors, documents also move by themselves.
+	labelledSiteIndexes []int
+	followsEditors      bool
 	// prepareFabric, unless it is nil, runs at each start of a node.
 	prepareFabric func(*fabric.Fabric, *host.Environment)
 }
@@ -78,11 +81,12 @@ func startSites(c *cluster, siteCount int, areaRTT time.Duration) *cluster {
 			}
 			return c.rttStep * time.Duration(from.Index+to.Index)
 		},
+		ListLabels: c.listLabels,
 		NewProgram: func(_ *world.Node, env *host.Environment) world.Program {
 			started := fabric.New(env, fabric.Config{
 				Archive: c.getArchiveConfig(env.Self),
 				Overlay: overlay.Config{Seeds: []string{"site0-0", "site4-0"}}, MaxReplicas: c.maxReplicas,
-				Placement: placement.Config{Policy: baseline.Static{}}, ReplicaCount: c.replicaCount, TransferBytesPerSecond: c.transferBytesPerSecond,
+				Placement: c.getPlacementConfig(), ReplicaCount: c.replicaCount, TransferBytesPerSecond: c.transferBytesPerSecond,
 				StartsUnfinalized: c.startsUnfinalized,
 			})
 			if c.prepareFabric != nil {
@@ -98,6 +102,13 @@ func startSites(c *cluster, siteCount int, areaRTT time.Duration) *cluster {
 	require.NoError(c.t, c.Initialize())
 	c.RunFor(10*time.Second - c.Now())
 	return c
+}
+
+func (c *cluster) getPlacementConfig() placement.Config {
+	if c.followsEditors {
+		return placement.Config{}
+	}
+	return placement.Config{Policy: baseline.Static{}}
 }
 
 func (c *cluster) addSite() {

@@ -27,7 +27,7 @@ type recordingWorker struct {
 	env *host.Environment
 }
 
-func (w recordingWorker) GetPolicy() duty.Policy { return w.policy }
+func (w recordingWorker) GetPolicy(string) duty.Policy { return w.policy }
 
 func (w recordingWorker) Run(task duty.Task, done func(*wire.DutyMark)) {
 	mark, seq := task.Split.NewMark(wire.Duty_DUTY_FEED), task.Split.Seq()

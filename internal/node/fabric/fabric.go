@@ -63,6 +63,8 @@ type Config struct {
 	Archive           archive.Config
 	// Revocations is nil at a node without token keys.
 	Revocations revocation.Observer
+	// QueueUpdates, unless it is nil, makes the updates of another node's ForwardUpdates durable, and then calls done on the event loop.
+	QueueUpdates func(updates *wire.ForwardedUpdates, done func(error))
 }
 
 // The causes that Observer.OnOwnership reports.
@@ -149,6 +151,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	wasFormat2 := upgrade.MigrateClusterState(env, f.overlay, f.membership)
 	f.membership.Start()
 	f.revocations = revocation.NewRegistry(env, f.links, f.overlay, config.Revocations)
+	archives := archive.NewRegistry(env, f.links, f.overlay, f.membership)
 	f.engine = replication.NewEngine(env, f.links, handler, handler)
 	f.recovery = recovery.New(env, f.links, f.membership, f.engine, handler)
 	f.migrator = migration.New(env, f.links, f.engine, migration.Config{BytesPerSecond: config.TransferBytesPerSecond}, handler)
@@ -190,7 +193,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.querier, f.summaries = listing.NewQuerier(forListing), listing.NewServer(forListing)
 	f.duties.SetWorker(wire.Duty_DUTY_FEED, listing.NewPublisher(forListing, f.engine))
 	f.archive = archive.New(archive.Dependencies{
-		Env: env, Links: f.links, Overlay: f.overlay, Membership: f.membership, Engine: f.engine, Duties: f.duties, Service: f.sessions,
+		Env: env, Links: f.links, Registry: archives, Membership: f.membership, Engine: f.engine, Duties: f.duties, Service: f.sessions,
 		ReadHomeShard: f.directory.ReadHomeShard,
 	}, config.Archive)
 	f.initializer.Resume()

@@ -80,7 +80,7 @@ func (w wiring) serveDocument(
 	case *wire.Request_Restore:
 		w.restorePart(replica, split, operation.Restore, reply)
 	case *wire.Request_Create:
-		replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{} })
+		replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{Residency: replica.Configuration().Residency} })
 	case *wire.Request_Locate, *wire.Request_Move:
 		switch move := request.GetMove(); {
 		case move != nil && move.Site != w.env.Self.Site:
@@ -286,9 +286,6 @@ func (w wiring) CheckReady() *wire.Error {
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_NOT_INITIALIZED,
 		"node %q is in no cluster yet: it is joining, or `bivane init` has not run", w.env.Self.Name)
 }
-
-// HasForeignDocument reports whether some document may have a residency that this node lacks. It is safe for concurrent use.
-func (f *Fabric) HasForeignDocument() bool { return f.placer.Labels.HasForeignDocument() }
 
 // SubmitQuery implements session.Handler.
 func (w wiring) SubmitQuery(request *wire.Request, done func(*wire.Response)) {

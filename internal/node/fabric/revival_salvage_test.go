@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,7 +21,10 @@ import (
 
 // newCommandTarget returns the cluster as a command sees it. One call runs at a time.
 func (c *cluster) newCommandTarget() *backup.Cluster {
+	var mutex sync.Mutex // A backup lists several home shards at once.
 	return &backup.Cluster{Concurrency: 1, Call: func(_ context.Context, call *wire.MaintenanceCall) (*wire.MaintenanceResult, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
 		return c.executeCall(call.CloneVT()).CloneVT(), nil
 	}}
 }

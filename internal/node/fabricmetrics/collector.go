@@ -24,9 +24,10 @@ const collectTimeout = 3 * time.Second
 
 type snapshot struct {
 	fabric.Statistics
-	links   link.Statistics
-	overlay overlay.Statistics
-	archive archive.Statistics
+	links           link.Statistics
+	overlay         overlay.Statistics
+	archive         archive.Statistics
+	shortLabelCount int
 
 	health                            overlay.Health
 	isDiskStalled, isDraining, isFull bool
@@ -94,7 +95,7 @@ func takeSnapshot(f *fabric.Fabric) snapshot {
 	return snapshot{
 		Statistics: f.Statistics(), links: f.Links().Statistics(), overlay: f.Overlay().Statistics(),
 		health: f.Overlay().LocalNode().Health, isDiskStalled: f.Links().IsDiskStalled(),
-		archive:    f.Archive().GetStatistics(),
+		archive: f.Archive().GetStatistics(), shortLabelCount: len(f.ListShortLabels()),
 		isDraining: f.Overlay().LocalNode().Draining, isFull: f.Overlay().LocalNode().Full,
 	}
 }

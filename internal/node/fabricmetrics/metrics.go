@@ -37,6 +37,7 @@ func (l *metricList) addSnapshotMetrics(s snapshot) {
 	l.addMoveMetrics(s)
 	l.addLinkMetrics(s)
 	l.addArchiveMetrics(s.archive)
+	l.addGauge("residency_short_labels", s.shortLabelCount, "Labels of this node that documents use, and with which too few failure domains take replicas.")
 }
 
 func (l *metricList) addArchiveMetrics(s archive.Statistics) {
@@ -46,6 +47,7 @@ func (l *metricList) addArchiveMetrics(s archive.Statistics) {
 		"Age of the oldest change of this node's documents that the archive lacks.")
 	l.addMetric(prometheus.GaugeValue, "archive_interval_seconds", nil, s.Interval.Seconds(), "The shortest archive_interval of the archivers.")
 	l.addFlag("archive_down", s.IsDown, "1 while no archiver takes this node's uploads.")
+	l.addGauge("archive_wrong_buckets", s.WrongBucketCount, "Buckets of this archiver that are not the ones with the archive.")
 	l.addCounter("archive_gaps_total", s.GapCount, "Documents whose history lacks edits, because those left the disk before the archive had them.")
 	l.addCounter("archive_stored_objects_total", s.StoredObjectCount, "Objects that this archiver has written.")
 	l.addCounter("archive_stored_bytes_total", s.StoredBytes, "Compressed bytes that this archiver has written.")

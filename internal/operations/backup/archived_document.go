@@ -96,8 +96,10 @@ type archivedLog struct {
 	appliedIndex uint64
 }
 
-func (l *archivedLog) Term() uint64                       { return 1 }
-func (l *archivedLog) Configuration() *wire.Configuration { return &wire.Configuration{} }
+func (l *archivedLog) Term() uint64 { return 1 }
+func (l *archivedLog) Configuration() *wire.Configuration {
+	return &wire.Configuration{Residency: l.state.Residency}
+}
 func (l *archivedLog) History() (historyID, generation uint64) {
 	return l.state.HistoryID, l.state.Generation
 }

@@ -115,6 +115,7 @@ func (d *documentCopy) readParts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	d.document.Residency = response.Page.Residency
 	windowSeq = max(windowSeq, response.NextBackup.GetChangedAfterSeq())
 	// A client that arrived, or whose window was rebuilt, after its part of the windows was read may be missing.
 	if max(response.ExpiredSeq, response.ExpiredRequestSeq) > windowSeq || response.ExpiredSeq < firstExpiredSeq {

@@ -151,13 +151,17 @@ func (r *documentRestore) writeParts(ctx context.Context, parts [][]byte) (*cont
 		_, _ = identity.WriteString("deleted")
 		partCount++
 	}
+	var residency *wire.Residency
+	if label := r.document.Residency; label != "" {
+		residency = &wire.Residency{Label: label, IsRequired: true}
+	}
 	for index, encoded := range parts {
 		request := &wire.Restore{RestoreId: identity.Sum64(), RunId: r.runID, PartIndex: uint32(index), PartCount: partCount, Part: &wire.DocumentPart{}}
 		if err := request.Part.UnmarshalVT(encoded); err != nil {
 			return nil, fmt.Errorf("part %d is malformed: %w", index, err)
 		}
 		content.addContent(request.Part.Snapshot, request.Part.Edits, r.document.Seq)
-		response, err := r.cluster.submitRequest(ctx, r.site, r.key, &wire.Request{Operation: &wire.Request_Restore{Restore: request}})
+		response, err := r.cluster.submitRequest(ctx, r.site, r.key, &wire.Request{Residency: residency, Operation: &wire.Request_Restore{Restore: request}})
 		if err != nil {
 			return nil, err
 		}

@@ -71,6 +71,8 @@ func (e *Executor) runCall(call *wire.MaintenanceCall, done func(*wire.Maintenan
 		return
 	}
 	switch {
+	case call.GetRequest().GetResidency() != nil && !e.Env.ClusterVersion.IsFinalized():
+		respond(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "%v", e.Env.ClusterVersion.CheckFeature("residency")))
 	case call.GetGetClusterId():
 		done(&wire.MaintenanceResult{ClusterId: e.Membership.ClusterID()})
 	case call.GetListSites():
@@ -109,7 +111,9 @@ func (e *Executor) submitLargePart(call *wire.MaintenanceCall, done func(*wire.R
 		return
 	}
 	// A restore without parts creates a missing document, and its owner then refuses it.
-	creation := &wire.MaintenanceCall_Request{Request: &wire.Request{Operation: &wire.Request_Restore{Restore: &wire.Restore{}}}}
+	creation := &wire.MaintenanceCall_Request{
+		Request: &wire.Request{Residency: call.GetRequest().Residency, Operation: &wire.Request_Restore{Restore: &wire.Restore{}}},
+	}
 	e.submitAtSite(&wire.MaintenanceCall{Key: call.Key, EntrySite: call.EntrySite, Operation: creation}, func(response *wire.Response) {
 		if response.Error.IsRetryable() {
 			done(response)
@@ -182,7 +186,7 @@ func (e *Executor) submitAtSite(call *wire.MaintenanceCall, done func(*wire.Resp
 			e.submitAtOwner(call, done)
 			return
 		}
-		request := &wire.Request{FromGateway: true, Operation: call.GetRequest().Operation}
+		request := &wire.Request{FromGateway: true, Operation: call.GetRequest().Operation, Residency: call.GetRequest().Residency}
 		message := wire.NewRequestMessage(call.Key, request)
 		peer.Call(message, 2*routing.GetTimeout(request.SizeVT()), func(reply *wire.Message, err error) {
 			if err != nil {

@@ -82,5 +82,10 @@ func (r *Registry) RecordUse(label string) {
 	r.membership.MergeEntries(&wire.ClusterEntry{Key: usedKeyPrefix + label})
 }
 
+// IsUsed reports whether some document may have the residency label.
+func (r *Registry) IsUsed(label string) bool {
+	return r.membership.GetEntry(usedKeyPrefix+label) != nil
+}
+
 // HasForeignDocument reports whether some document may have a residency that this node lacks. It is safe for concurrent use.
 func (r *Registry) HasForeignDocument() bool { return r.hasForeignDocument.Load() }

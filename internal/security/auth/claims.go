@@ -28,6 +28,8 @@ type Claims struct {
 	Permissions []Permission `json:"permissions"`
 	// Placement is false for a bot, whose edits do not take a document away from people.
 	Placement *bool `json:"placement,omitempty"`
+	// Residency is the label of the documents that the token creates.
+	Residency *string `json:"residency,omitempty"`
 }
 
 // Validate implements jwt.ClaimsValidator.
@@ -37,6 +39,11 @@ func (c *Claims) Validate() error {
 	}
 	if len(c.Subject) > protocol.MaxIDBytes {
 		return fmt.Errorf(`"sub" has %d bytes; the limit is %d`, len(c.Subject), protocol.MaxIDBytes)
+	}
+	if c.Residency != nil {
+		if failure := protocol.ValidateLabel(*c.Residency); failure != nil {
+			return errors.New(failure.Message)
+		}
 	}
 	if len(c.Permissions) == 0 {
 		return errors.New(`"permissions" is empty`)
@@ -64,6 +71,7 @@ func (c *Claims) UnmarshalJSON(data []byte) error {
 		{"iss", &c.Issuer}, {"sub", &c.Subject}, {"aud", &c.Audience},
 		{"exp", &expirySeconds}, {"exp", &c.ExpiresAt}, {"nbf", &c.NotBefore},
 		{"document", &c.Document}, {"prefix", &c.Prefix}, {"permissions", &c.Permissions}, {"placement", &c.Placement},
+		{"residency", &c.Residency},
 	} {
 		if value, found := values[claim.name]; found {
 			if err := json.Unmarshal(value, claim.field); err != nil {

@@ -45,7 +45,7 @@ func (t *route) createDocument(creator *pendingRequest, isSpeculative bool, done
 		}
 		done(record, failure)
 		if creator.hasCreated(record) && creator.request.GetCreate() != nil && t.removeRequest(creator) {
-			creator.finish(t.router.env, &wire.Response{Created: true, LookupHops: creator.lookupHops}, nil)
+			creator.finish(t.router.env, &wire.Response{Created: true, LookupHops: creator.lookupHops, Residency: record.Configuration.Residency}, nil)
 		}
 	})
 }

@@ -12,7 +12,8 @@ import { encodeVersion } from "./history.ts";
 import type { CopyOptions, VersionOptions, VersionSelector } from "./history.ts";
 import { DEFAULT_RETURN_INTERVAL_MS } from "./nearer-site.ts";
 import type * as protocol from "./protocol.ts";
-import { Fencer, retryRequest, sendRequest, type RequestOptions } from "./requests.ts";
+import { Fencer, retryRequest, sendRequest } from "./requests.ts";
+import type { CreateOptions, RequestOptions } from "./requests.ts";
 import type { UploadOptions } from "./resend-job.ts";
 import type { SessionContext } from "./session-context.ts";
 import type { SessionOptions } from "./session-types.ts";
@@ -213,7 +214,7 @@ export class Client extends Emitter<ClientEvents> {
     const { atSeq } = encodeVersion(options);
     const send: SendAttempt<protocol.Response> = async (connection, token, signal) => {
       const copy = { sourceId, atSeq, sourceToken: await this.context.fetchToken(sourceId) };
-      return sendRequest(connection, { documentId, token, copy }, signal);
+      return sendRequest(connection, { documentId, token, copy, residency: options.residency }, signal);
     };
     return (await this.runRequest(documentId, options, send)).created;
   }
@@ -233,7 +234,7 @@ export class Client extends Emitter<ClientEvents> {
   async updateYDoc(
     documentId: string,
     change: (doc: Y.Doc) => unknown,
-    { signal }: RequestOptions = {},
+    { signal, residency }: CreateOptions = {},
   ): Promise<number> {
     const page = await this.readAll(documentId, { signal }).catch((error: unknown) => {
       if (!hasErrorCode(error, "not_found")) throw error;
@@ -241,14 +242,14 @@ export class Client extends Emitter<ClientEvents> {
     });
     const doc = await decodeYDoc(page);
     const update = await recordUpdate(doc, change).finally(() => doc.destroy());
-    const options = { signal, historyId: page.historyId, keepDeleted: false };
+    const options = { signal, historyId: page.historyId, keepDeleted: false, residency };
     return (update && (await this.uploadYjsUpdate(documentId, update, options))) ?? page.seq;
   }
 
   /** Creates the document if it does not exist, and reports whether this call created it. */
-  async create(documentId: string, options: RequestOptions = {}): Promise<boolean> {
+  async create(documentId: string, options: CreateOptions = {}): Promise<boolean> {
     const create = { creationId: generateCreationId() };
-    const response = await this.runOperation(documentId, { create }, options);
+    const response = await this.runOperation(documentId, { create, residency: options.residency }, options);
     return response.created;
   }
 
@@ -256,9 +257,9 @@ export class Client extends Emitter<ClientEvents> {
    * Creates a document whose generated ID starts with `prefix`, and returns that ID. It is faster than
    * `create`. `getToken` is called with `prefix`. A retry may leave an empty document behind.
    */
-  async createWithPrefix(prefix: string, options: RequestOptions = {}): Promise<string> {
+  async createWithPrefix(prefix: string, options: CreateOptions = {}): Promise<string> {
     validation.validateIdPrefix(prefix);
-    const request = { documentId: prefix, create: { generatesId: true } };
+    const request = { documentId: prefix, create: { generatesId: true }, residency: options.residency };
     const response = await this.retryAttempts(prefix, options, (connection, token, signal) =>
       sendRequest(connection, { ...request, token }, signal),
     );
@@ -368,11 +369,11 @@ export class Client extends Emitter<ClientEvents> {
     update: Uint8Array,
     options: UploadOptions,
   ): Promise<number | undefined> {
-    const { historyId = 0, keepDeleted, clientId = "", isDryRun } = options;
+    const { historyId = 0, keepDeleted, clientId = "", isDryRun, residency } = options;
     const storeYjsUpdate = { historyId, keepDeleted, clientId, isDryRun };
     validation.validateBytes(update, validation.MAX_UPLOAD_BYTES, "document_too_large");
     const { seq } = await this.runRequest(documentId, options, (connection, token, signal) =>
-      sendRequest(connection, { documentId, token, storeYjsUpdate }, signal, update),
+      sendRequest(connection, { documentId, token, storeYjsUpdate, residency }, signal, update),
     );
     return seq;
   }

@@ -45,6 +45,8 @@ export interface QueueMetadata {
   subject?: string;
   /** Present if the edits are the updates of a YjsProvider. */
   yjs?: YjsSettings;
+  /** The session's option. */
+  residency?: string;
   /**
    * The client IDs of the queues that the YjsProvider has taken into its Y.Doc, and that this one must not
    * overtake. Without it, that may be any older queue.
@@ -78,6 +80,8 @@ export interface QueueMetadata {
 export interface YjsSettings {
   /** Compaction keeps deleted content, as a Y.Doc with `gc: false` does. */
   keepDeleted: boolean;
+  /** See ResidencyOption. */
+  residency?: string;
 }
 
 /** The unsaved edits of one closed session, as Client.exportStoredEdits returns them. */

@@ -1,7 +1,7 @@
 /** The options and results of the requests for a document's history. */
 import { BivaneError } from "./errors.ts";
 import type * as protocol from "./protocol.ts";
-import type { RequestOptions } from "./requests.ts";
+import type { CreateOptions, RequestOptions } from "./requests.ts";
 import { validateInteger } from "./validation.ts";
 
 /** Selects the document as it was. Either option needs the "history" permission. */
@@ -19,7 +19,7 @@ export interface VersionOptions extends RequestOptions {
 }
 
 /** The options of Client.copy. */
-export interface CopyOptions extends RequestOptions, Pick<VersionSelector, "atSeq"> {}
+export interface CopyOptions extends CreateOptions, Pick<VersionSelector, "atSeq"> {}
 
 /** Validates `selector`, and returns it as fields of a request. */
 export function encodeVersion(

@@ -19,7 +19,7 @@ export type { ChangeOptions, ListOptions } from "./listing.ts";
 export type { Ack, PendingEdit } from "./outbox.ts";
 export type { Change, ChangePage, DocumentList, Edit, ListedDocument, Location, Opened, Page, Presence, Replica, Snapshot } from "./protocol.ts";
 export type { Version, VersionPage } from "./protocol.ts";
-export type { RequestOptions } from "./requests.ts";
+export type { CreateOptions, RequestOptions, ResidencyOption } from "./requests.ts";
 export type { SessionEvents, SessionOptions } from "./session-types.ts";
 export type { Session } from "./session.ts";
 export type { Site } from "./sites.ts";

@@ -22,6 +22,15 @@ export interface RequestOptions {
   signal?: AbortSignal;
 }
 
+/** The option of everything that may create a document. */
+export interface ResidencyOption {
+  /** A new document stays at the nodes with this label. One that exists without it gives "residency_conflict". */
+  residency?: string;
+}
+
+/** The options of a request that may create a document. */
+export interface CreateOptions extends RequestOptions, ResidencyOption {}
+
 /** The default timeout of a request. It lets an attempt finish its transfer, and allows no further one. */
 class RequestTimeout extends AbortController {
   private isOverdue = false;

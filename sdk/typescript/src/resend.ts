@@ -77,7 +77,7 @@ async function sendRun(
   {
     context,
     documentId,
-    metadata: { subject, yjs, knownSeq, isClientIdGenerated, historyId } = {},
+    metadata: { subject, yjs, residency, knownSeq, isClientIdGenerated, historyId } = {},
     signal,
     reportWarning,
   }: ResendJob,
@@ -85,7 +85,7 @@ async function sendRun(
   options: SessionOptions,
   handleAck = () => {},
 ): Promise<{ savedCount: number; error?: Error; lastSeq: number }> {
-  const sessionOptions = { ...options, skipHistory: true };
+  const sessionOptions = { ...options, residency, skipHistory: true };
   // The write of historyId follows the first token, and so has the true subject.
   const mayBePresumed = isClientIdGenerated && historyId === undefined;
   // Any user may have sent edits without an author or with a presumed one, and an alias would apply them again.

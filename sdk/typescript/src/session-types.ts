@@ -3,10 +3,11 @@ import type { RestoredEdits } from "./edit-store.ts";
 import type { BivaneError } from "./errors.ts";
 import type { Ack } from "./outbox.ts";
 import type { Opened, Page, Presence } from "./protocol.ts";
+import type { ResidencyOption } from "./requests.ts";
 import type { SessionState } from "./state.ts";
 
 /** The options of Client.open. */
-export interface SessionOptions {
+export interface SessionOptions extends ResidencyOption {
   /** Subscribe only. A read-only session neither creates the document nor moves it. */
   readOnly?: boolean;
   /** The last seq that the application already has. Default: 0. */

@@ -37,6 +37,7 @@ export class Session extends StateEmitter<SessionEvents> {
     (data) => this.stream.send({ setPresence: { data } }),
     this.isNodeBusy,
   );
+  private readonly residency?: string;
   private error?: BivaneError;
 
   /** Applications call Client.open. */
@@ -54,6 +55,7 @@ export class Session extends StateEmitter<SessionEvents> {
     validation.validateInteger("nextClientSeq", nextClientSeq, 1);
     this.currentClientId = clientId;
     this.readOnly = options.readOnly ?? false;
+    this.residency = options.residency ?? context.yjs?.residency;
     this.subscription = new Subscription(after, options.skipHistory ?? false, historyId);
     if (options.clientId && options.nextClientSeq) {
       this.inheritedKnownSeq = Math.max(1, context.knownSeq ?? 0);
@@ -212,6 +214,7 @@ export class Session extends StateEmitter<SessionEvents> {
         skipHistory: this.subscription.skipHistory,
         historyId: this.historyId,
         yjs: !!this.context.yjs,
+        residency: this.readOnly ? undefined : this.residency,
         keepDeleted: !this.readOnly && !!this.context.yjs?.keepDeleted,
         yjsStateVector: hasYjsSync ? this.context.source?.encodeStateVector?.() : undefined,
       }),
@@ -237,6 +240,7 @@ export class Session extends StateEmitter<SessionEvents> {
     const metadata: QueueMetadata = {
       subject,
       yjs,
+      residency: this.residency,
       url: urls[0],
       otherUrls: urls.slice(1),
       ownsClientSeqs,

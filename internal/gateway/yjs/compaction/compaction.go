@@ -43,7 +43,7 @@ func (c compaction) hasReadSnapshotOf(version documentVersion) bool {
 
 // CompactDocument implements httpapi.Yjs.
 func (h *Handler) CompactDocument(ctx context.Context, target httpapi.Target) (httpapi.Compaction, *protocol.Error) {
-	result, failure := h.compactDocument(attachTenant(ctx, target), target, compactIfChanged)
+	result, failure := h.compactDocument(attachTarget(ctx, target), target, compactIfChanged)
 	return result.Compaction, failure
 }
 

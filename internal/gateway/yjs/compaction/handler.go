@@ -119,14 +119,15 @@ func (h *Handler) admitRequestInput(ctx context.Context, byteCount int) (release
 	}
 }
 
-type tenantKey struct{}
+type targetKey struct{}
 
-// attachTenant makes the steps of ctx use the share of the tenant of target.
-func attachTenant(ctx context.Context, target httpapi.Target) context.Context {
-	return context.WithValue(ctx, tenantKey{}, uint32(target.Tenant))
+// attachTarget makes the steps of ctx use the tenant and the residency of target.
+func attachTarget(ctx context.Context, target httpapi.Target) context.Context {
+	return context.WithValue(ctx, targetKey{}, target)
 }
 
 func (h *Handler) submitRequest(ctx context.Context, documentID string, request *wire.Request) (*wire.Response, *protocol.Error) {
-	request.Tenant, _ = ctx.Value(tenantKey{}).(uint32)
+	target, _ := ctx.Value(targetKey{}).(httpapi.Target)
+	request.Tenant, request.Residency = uint32(target.Tenant), target.Residency
 	return step.Submit(ctx, h.config.Service, documentID, request)
 }

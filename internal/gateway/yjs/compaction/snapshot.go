@@ -21,7 +21,7 @@ import (
 // A subscriber that has passed that seq never receives the snapshot. So whatever the snapshot adds to
 // the document is first appended as an edit, which the owner accepts only if it would accept the snapshot.
 func (h *Handler) PrepareSnapshot(ctx context.Context, target *httpapi.Target, snapshot *wire.Snapshot, fence *protocol.Fence) *protocol.Error {
-	ctx = attachTenant(ctx, *target)
+	ctx = attachTarget(ctx, *target)
 	refusal := h.checkSnapshot(ctx, target, snapshot, fence)
 	if fence.GetIsRetry() && refusal.GetCode() == protocol.CodeDocumentTooLarge {
 		// The append of an earlier attempt may have been committed after the check read the document.

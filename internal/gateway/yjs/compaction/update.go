@@ -23,7 +23,7 @@ func GetAppendFlags(keepsDeleted bool) uint32 {
 
 // StoreUpdate implements httpapi.Yjs.
 func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data []byte) (seq uint64, failure *protocol.Error) {
-	ctx = attachTenant(ctx, target)
+	ctx = attachTarget(ctx, target)
 	memory := h.newMergeMemory()
 	defer memory.Release()
 	if failure := h.reserveInput(ctx, memory, data); failure != nil {

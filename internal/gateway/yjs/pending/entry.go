@@ -13,6 +13,8 @@ import (
 type Entry struct {
 	DocumentID, Subject string
 	IsBot, KeepsDeleted bool
+	// Residency is the document's label, or empty. Only a node with that label writes the entry to its disk.
+	Residency string
 	// HistoryID is the only history that may store the updates, or 0 if the client has seen none on this connection.
 	HistoryID uint64
 	ClosedAt  time.Time

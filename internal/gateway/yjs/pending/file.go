@@ -38,6 +38,7 @@ type recordHeader struct {
 	ClosedAt            time.Time
 	Claimed             yjs.StateVector
 	IsOrdered           bool
+	Residency           string
 }
 
 // WriteFile writes the snapshot's entries as the input of ReadFile.
@@ -55,7 +56,7 @@ func (s Snapshot) WriteFile(ctx context.Context, file io.Writer) error {
 
 func writeRecord(output io.Writer, e *Entry) error {
 	var header bytes.Buffer
-	fields := recordHeader{e.DocumentID, e.Subject, e.IsBot, e.KeepsDeleted, e.HistoryID, e.ClosedAt, e.Claimed, e.IsOrdered}
+	fields := recordHeader{e.DocumentID, e.Subject, e.IsBot, e.KeepsDeleted, e.HistoryID, e.ClosedAt, e.Claimed, e.IsOrdered, e.Residency}
 	if err := gob.NewEncoder(&header).Encode(fields); err != nil {
 		return err
 	}
@@ -131,7 +132,7 @@ func readRecord(input io.Reader, prefix recordPrefix) (*Entry, error) {
 	return &Entry{
 		DocumentID: h.DocumentID, Subject: h.Subject, IsBot: h.IsBot, KeepsDeleted: h.KeepsDeleted, HistoryID: h.HistoryID,
 		ClosedAt: h.ClosedAt, Accepted: splitUpdates(updates[:prefix.AcceptedBytes]),
-		Backlog: Backlog{Claimed: h.Claimed, IsOrdered: h.IsOrdered, Held: splitUpdates(updates[prefix.AcceptedBytes:])},
+		Backlog: Backlog{Claimed: h.Claimed, IsOrdered: h.IsOrdered, Held: splitUpdates(updates[prefix.AcceptedBytes:])}, Residency: h.Residency,
 	}, nil
 }
 

@@ -35,9 +35,9 @@ func (r *release) run(ctx context.Context) outcome {
 	if r.editCount > 0 {
 		r.fabric.OnAppend(r.documentID)
 	}
-	for _, ticket := range r.tickets {
-		_ = r.queue.Write(ctx, ticket) // The caller of Add has reported the first failure.
-	}
+	_ = r.removeFinished(ctx, func(ticket *Ticket) (bool, error) {
+		return r.queue.Write(ctx, ticket) == nil && ticket.isForwarded, nil // The caller of Add has reported the first failure.
+	})
 	return r.result
 }
 
@@ -151,7 +151,7 @@ func (r *release) advanceEntries(ctx context.Context, mayPark bool) error {
 			return true, nil
 		case protocol.CodeDocumentTooLarge:
 			return false, nil
-		case protocol.CodeInvalidYjsUpdate, protocol.CodeEditTooLarge:
+		case protocol.CodeInvalidYjsUpdate, protocol.CodeEditTooLarge, protocol.CodeResidencyConflict:
 			r.queue.config.Logger.Warn("the document refuses unstored y-websocket updates for good", "document_id", r.documentID, "error", failure)
 			return true, nil
 		default:
@@ -196,14 +196,22 @@ func (r *release) appendEdit(ctx context.Context, entry *Entry, data []byte) *pr
 		// No frame between nodes holds this edit, but it may fit once it is compacted.
 		return protocol.NewError(protocol.CodeDocumentTooLarge, "the edit has %d bytes", len(data))
 	}
-	_, failure := r.submitRequest(ctx, &wire.Request{HistoryId: r.version.historyID, Operation: &wire.Request_Append{Append: &wire.Append{
+	_, failure := r.submitRequest(ctx, r.newAppendRequest(entry, &wire.Append{
 		ClientId: service.MakeRequestClientID(rand.Text()), FirstClientSeq: 1, IsAnonymous: true, Edits: [][]byte{data},
 		Subject: entry.Subject, IsBot: entry.IsBot, Flags: entry.getFlags(),
-	}}})
+	}))
 	if failure == nil {
 		r.recordEdit(data)
 	}
 	return failure
+}
+
+func (r *release) newAppendRequest(entry *Entry, edits *wire.Append) *wire.Request {
+	request := &wire.Request{HistoryId: r.version.historyID, Operation: &wire.Request_Append{Append: edits}}
+	if entry.Residency != "" {
+		request.Residency = &wire.Residency{Label: entry.Residency, IsRequired: true}
+	}
+	return request
 }
 
 func (r *release) recordEdit(data []byte) {
@@ -222,7 +230,7 @@ func (r *release) parkHeld(ctx context.Context, entry *Entry) *protocol.Error {
 	maps.DeleteFunc(required, func(client, clock uint64) bool { return clock <= stored[client] })
 	request := service.NewParkingAppend(entry.Subject, data, required.Encode())
 	request.IsBot, request.Flags = entry.IsBot, entry.getFlags()
-	response, failure := r.submitRequest(ctx, &wire.Request{HistoryId: r.version.historyID, Operation: &wire.Request_Append{Append: request}})
+	response, failure := r.submitRequest(ctx, r.newAppendRequest(entry, request))
 	if len(response.GetAcks()) > 0 {
 		r.recordEdit(data)
 	}

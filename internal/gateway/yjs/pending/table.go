@@ -78,7 +78,7 @@ func encodeHeader(entry *Entry) *wire.PendingUpdates {
 	header := &wire.PendingUpdates{
 		DocumentId: entry.DocumentID, Subject: entry.Subject, IsBot: entry.IsBot, KeepsDeleted: entry.KeepsDeleted,
 		HistoryId: entry.HistoryID, ClosedAtUnixMs: entry.ClosedAt.UnixMilli(), IsOrdered: entry.IsOrdered,
-		AcceptedSizes: listSizes(entry.Accepted), HeldSizes: listSizes(entry.Held),
+		AcceptedSizes: listSizes(entry.Accepted), HeldSizes: listSizes(entry.Held), Residency: entry.Residency,
 	}
 	if entry.Claimed != nil {
 		header.Claimed = entry.Claimed.Encode()
@@ -122,16 +122,21 @@ func (t table) readEntry(ctx context.Context, id uint64) (*Entry, error) {
 		}
 		content = append(content, value...)
 	}
+	return decodeEntry(header, content)
+}
+
+// decodeEntry takes content of countContentBytes(header).
+func decodeEntry(header *wire.PendingUpdates, content []byte) (entry *Entry, err error) {
 	takeUpdates := func(sizes []uint32) (updates [][]byte) {
 		for _, size := range sizes {
 			updates, content = append(updates, content[:size:size]), content[size:]
 		}
 		return updates
 	}
-	entry := &Entry{
+	entry = &Entry{
 		DocumentID: header.DocumentId, Subject: header.Subject, IsBot: header.IsBot, KeepsDeleted: header.KeepsDeleted,
 		HistoryID: header.HistoryId, ClosedAt: time.UnixMilli(header.ClosedAtUnixMs), Accepted: takeUpdates(header.AcceptedSizes),
-		Backlog: Backlog{IsOrdered: header.IsOrdered, Held: takeUpdates(header.HeldSizes)},
+		Backlog: Backlog{IsOrdered: header.IsOrdered, Held: takeUpdates(header.HeldSizes)}, Residency: header.Residency,
 	}
 	if len(header.Claimed) > 0 {
 		entry.Claimed, err = yjs.ParseStateVector(header.Claimed)

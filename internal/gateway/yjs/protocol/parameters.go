@@ -22,6 +22,8 @@ type Parameters struct {
 	Token            string
 	KeepsDeleted     bool
 	IsSingleProvider bool
+	// Residency is nil without that parameter.
+	Residency *string
 }
 
 // ParseParameters ignores an unknown parameter, unless its name promises an effect.
@@ -31,15 +33,17 @@ func ParseParameters(rawQuery string) (parsed Parameters, failure *protocol.Erro
 		return parsed, protocol.NewError(protocol.CodeInvalidRequest, "the query is malformed: %v", err)
 	}
 	for name, given := range values {
-		isKnown := name == "token" || name == "gc" || name == "single_provider"
+		isKnown := name == "token" || name == "gc" || name == "single_provider" || name == "residency"
 		if isKnown && len(given) > 1 {
 			return parsed, protocol.NewError(protocol.CodeInvalidRequest, "the parameter %s is given %d times", name, len(given))
 		}
 		if !isKnown && slices.Contains(misleadingParameters, strings.ToLower(separatorRemover.Replace(name))) {
-			return parsed, protocol.NewError(protocol.CodeInvalidRequest, "the parameter %.32q has no effect; this endpoint takes token, gc and single_provider", name)
+			return parsed, protocol.NewError(protocol.CodeInvalidRequest, "the parameter %.32q has no effect; this endpoint takes token, gc, residency and single_provider", name)
 		}
 	}
-	parsed.Token = values.Get("token")
+	if parsed.Token = values.Get("token"); values.Has("residency") {
+		parsed.Residency = new(values.Get("residency"))
+	}
 	if parsed.IsSingleProvider, failure = httpapi.ParseBoolean(values, "single_provider"); failure != nil {
 		return parsed, failure
 	}

@@ -29,6 +29,10 @@ type ClientOptions struct {
 // OpenClient adds a client to the room of its document. Unless it fails, Client.Leave must follow.
 func (h *Handler) OpenClient(ctx context.Context, transport Transport, options ClientOptions) (*Client, *protocol.Error) {
 	grant, failure := h.authorizeClient(ctx, options.Token, options.DocumentID)
+	var residency string
+	if failure == nil {
+		residency, failure = h.resolveResidency(ctx, options.DocumentID, grant, options.Residency)
+	}
 	if failure == nil {
 		failure = options.AdmitSocket(grant)
 	}
@@ -37,7 +41,7 @@ func (h *Handler) OpenClient(ctx context.Context, transport Transport, options C
 	}
 	c := &connection{
 		handler: h, socket: transport, openedAt: time.Now(), identity: h.refusals.NewIdentity(options.DocumentID),
-		dialect: dialectHocuspocus, token: options.Token, isSingleProvider: options.IsSingleProvider,
+		dialect: dialectHocuspocus, token: options.Token, isSingleProvider: options.IsSingleProvider, residency: residency,
 	}
 	c.openDocument(options.DocumentID, grant, options.KeepsDeleted)
 	return &Client{c}, nil

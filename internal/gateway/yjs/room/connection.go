@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/socket"
@@ -50,6 +51,8 @@ type connection struct {
 	hasTokenInURL bool
 	// isSingleProvider is set if the application has declared that its Y.Doc gets remote content only from this node.
 	isSingleProvider bool
+	// residency is the result of resolveResidency.
+	residency string
 	// The reader owns messageCount.
 	messageCount int
 
@@ -97,6 +100,9 @@ func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDel
 	c.tenant = options.Tenant
 	if grant.Allows(documentID, auth.Write) {
 		options.Editor, options.KeepsDeleted, options.IsBot = true, keepsDeleted, grant.IsBot()
+	}
+	if c.residency != "" {
+		options.Residency = &wire.Residency{Label: c.residency, IsRequired: true}
 	}
 	c.joinRoom(options)
 	c.watchToken(grant)

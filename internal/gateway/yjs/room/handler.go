@@ -88,6 +88,8 @@ type Handler struct {
 	refusals                   *yprotocol.RefusalLimiter
 	// unfinishedDownloads holds the start of each client's first transfer since its last complete one.
 	unfinishedDownloads *lru.Cache[downloadKey, time.Time]
+	// residencies has the labels of some documents by ID. A label never changes, and an ID is never reused.
+	residencies *lru.Cache[string, string]
 
 	mutex       sync.Mutex
 	rooms       map[string]*room
@@ -125,6 +127,7 @@ func New(config Config) *Handler {
 	h := &Handler{config: config, rooms: map[string]*room{}, unreleasedRooms: map[*room]struct{}{}, writers: map[*connection]struct{}{}}
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)
+	h.residencies, _ = lru.New[string, string](maxCachedResidencies)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.refusals = yprotocol.NewRefusalLimiter(config.Limits.RefusalDelay, config.MaxConnections, h.ctx.Done())
 	h.metrics = registerMetrics(h)

@@ -56,6 +56,9 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	if failure == nil {
 		failure = h.config.Hub.CheckConnectionShare(grant.Tenant())
 	}
+	if failure == nil {
+		c.residency, failure = h.resolveResidency(r.Context(), documentID, grant, query.Residency)
+	}
 	// A client sends updates as soon as the handshake succeeds, and a refused connection stores none. So a retryable refusal
 	// precedes the upgrade. A terminal one is a close code, because a browser cannot read the status of a handshake.
 	if failure.GetRetryable() {

@@ -119,6 +119,7 @@ func (b *bootHistory) decodeReplica(storeKey, value []byte) (key string, state *
 func (b *bootHistory) Set(storeKey, value []byte) {
 	b.Store.Set(storeKey, value)
 	table := disk.Table(storeKey[0])
+	b.checkResidency(storeKey, value)
 	if table == disk.TableRecoveryMarks && b.isAlive() {
 		b.checkRecoveryMarks(disk.Decode[wire.RecoveryMarks](value))
 	}

@@ -18,6 +18,8 @@ const firstEntryIndex = 2
 
 // Group is what one group has committed.
 type Group struct {
+	// Residency is the label that the clients have requested, or empty.
+	Residency string
 	// OnEffect receives each change of a document as it commits.
 	OnEffect func(Effect)
 

@@ -49,7 +49,7 @@ func (a *attempt) sendAppend(request *wire.Append) {
 	if a.hasSession {
 		a.CallService(func(service.Service) { a.session.Append(request, a.dropAfterClose(done)) })
 	} else {
-		a.Submit(c.Options.DocumentID, &wire.Request{Operation: &wire.Request_Append{Append: request}}, done)
+		a.Submit(c.Options.DocumentID, &wire.Request{Residency: c.Options.Residency, Operation: &wire.Request_Append{Append: request}}, done)
 	}
 }
 

@@ -5,7 +5,6 @@ package testbed
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -31,6 +30,8 @@ type Config struct {
 	SiteRTT func(a, b int) time.Duration
 	// ExtraRTT, if set, returns a delay to add to the round-trip time between two nodes.
 	ExtraRTT func(from, to *world.Node) time.Duration
+	// ListLabels, if set, returns the labels of a new node.
+	ListLabels func(name string, site geography.Site) []string
 	// NewProgram runs at each start of a node.
 	NewProgram func(node *world.Node, env *host.Environment) world.Program
 }
@@ -74,13 +75,17 @@ func (c *Cluster) AddSite(name string, siteIndex int) {
 	c.siteIndexes[name], c.FailureDomains[name] = siteIndex, c.config.Sites[siteIndex].FailureDomain
 }
 
-// StartNode adds a node to site and starts it. Its name is also its address, and its label is the site's region.
+// StartNode adds a node to site and starts it. Its name is also its address.
 func (c *Cluster) StartNode(name, site string) *world.Node {
 	described := c.config.Sites[c.siteIndexes[site]]
 	self := &wire.Node{Name: name, Site: site, FailureDomain: described.FailureDomain}
+	var labels []string
+	if c.config.ListLabels != nil {
+		labels = c.config.ListLabels(name, described)
+	}
 	return c.AddNode(self, func(env *host.Environment) world.Program {
 		return c.config.NewProgram(c.FindNode(env.Self.Address), env)
-	}, strings.Fields(described.Region)...)
+	}, labels...)
 }
 
 // GetSiteIndex returns the index of the site of node.

@@ -8,7 +8,7 @@ func (n *Node) Clone(address string) *Node {
 	self := n.Self.CloneVT()
 	self.Address = address
 	clone := n.world.addStoppedNode(self, n.newProgram)
-	clone.Uplink = n.Uplink
+	clone.Uplink, clone.Labels = n.Uplink, n.Labels
 	clone.Disk.RollBack(n.Disk.CopyImage())
 	return clone
 }

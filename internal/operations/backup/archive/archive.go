@@ -8,6 +8,7 @@ package archive
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -38,6 +39,9 @@ func NewWriter(output io.Writer) *Writer {
 
 // WriteDocument adds a document.
 func (w *Writer) WriteDocument(document *Document) error {
+	if document.Residency != "" {
+		return w.writeRecord(&Record{Body: &Record_LabelledDocument{LabelledDocument: document}})
+	}
 	return w.writeRecord(&Record{Body: &Record_Document{Document: document}})
 }
 
@@ -82,7 +86,7 @@ func Scan(file io.Reader, visit func(*Document) error) (*Summary, error) {
 			}
 			return summary, nil
 		}
-		if err := visit(record.GetDocument()); err != nil {
+		if err := visit(cmp.Or(record.GetDocument(), record.GetLabelledDocument())); err != nil {
 			return nil, err
 		}
 	}

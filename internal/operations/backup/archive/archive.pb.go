@@ -28,6 +28,7 @@ type Record struct {
 	//
 	//	*Record_Document
 	//	*Record_Summary
+	//	*Record_LabelledDocument
 	Body          isRecord_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -88,6 +89,15 @@ func (x *Record) GetSummary() *Summary {
 	return nil
 }
 
+func (x *Record) GetLabelledDocument() *Document {
+	if x != nil {
+		if x, ok := x.Body.(*Record_LabelledDocument); ok {
+			return x.LabelledDocument
+		}
+	}
+	return nil
+}
+
 type isRecord_Body interface {
 	isRecord_Body()
 }
@@ -101,9 +111,16 @@ type Record_Summary struct {
 	Summary *Summary `protobuf:"bytes,2,opt,name=summary,proto3,oneof"`
 }
 
+type Record_LabelledDocument struct {
+	// A document with a residency. Release 0.3.0, which would restore it anywhere, refuses a file with this field.
+	LabelledDocument *Document `protobuf:"bytes,3,opt,name=labelled_document,json=labelledDocument,proto3,oneof"`
+}
+
 func (*Record_Document) isRecord_Body() {}
 
 func (*Record_Summary) isRecord_Body() {}
+
+func (*Record_LabelledDocument) isRecord_Body() {}
 
 // Document is a consistent prefix of one document, or the name of a deleted one.
 type Document struct {
@@ -115,6 +132,7 @@ type Document struct {
 	Seq uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
 	// Each is an encoded bivane.wire.v1.DocumentPart.
 	Parts         [][]byte `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	Residency     string   `protobuf:"bytes,6,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +200,13 @@ func (x *Document) GetParts() [][]byte {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *Document) GetResidency() string {
+	if x != nil {
+		return x.Residency
+	}
+	return ""
 }
 
 // Summary describes a whole backup.
@@ -295,18 +320,20 @@ var File_bivane_backup_v1_archive_proto protoreflect.FileDescriptor
 
 const file_bivane_backup_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebivane/backup/v1/archive.proto\x12\x10bivane.backup.v1\"\x81\x01\n" +
+	"\x1ebivane/backup/v1/archive.proto\x12\x10bivane.backup.v1\"\xcc\x01\n" +
 	"\x06Record\x128\n" +
 	"\bdocument\x18\x01 \x01(\v2\x1a.bivane.backup.v1.DocumentH\x00R\bdocument\x125\n" +
-	"\asummary\x18\x02 \x01(\v2\x19.bivane.backup.v1.SummaryH\x00R\asummaryB\x06\n" +
-	"\x04body\"{\n" +
+	"\asummary\x18\x02 \x01(\v2\x19.bivane.backup.v1.SummaryH\x00R\asummary\x12I\n" +
+	"\x11labelled_document\x18\x03 \x01(\v2\x1a.bivane.backup.v1.DocumentH\x00R\x10labelledDocumentB\x06\n" +
+	"\x04body\"\x99\x01\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x1d\n" +
 	"\n" +
 	"owner_site\x18\x03 \x01(\tR\townerSite\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05parts\x18\x05 \x03(\fR\x05parts\"\xad\x02\n" +
+	"\x05parts\x18\x05 \x03(\fR\x05parts\x12\x1c\n" +
+	"\tresidency\x18\x06 \x01(\tR\tresidency\"\xad\x02\n" +
 	"\aSummary\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\tR\tstartedAt\x12%\n" +
@@ -340,11 +367,12 @@ var file_bivane_backup_v1_archive_proto_goTypes = []any{
 var file_bivane_backup_v1_archive_proto_depIdxs = []int32{
 	1, // 0: bivane.backup.v1.Record.document:type_name -> bivane.backup.v1.Document
 	2, // 1: bivane.backup.v1.Record.summary:type_name -> bivane.backup.v1.Summary
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 2: bivane.backup.v1.Record.labelled_document:type_name -> bivane.backup.v1.Document
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_bivane_backup_v1_archive_proto_init() }
@@ -355,6 +383,7 @@ func file_bivane_backup_v1_archive_proto_init() {
 	file_bivane_backup_v1_archive_proto_msgTypes[0].OneofWrappers = []any{
 		(*Record_Document)(nil),
 		(*Record_Summary)(nil),
+		(*Record_LabelledDocument)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -56,6 +56,15 @@ func (m *Record_Summary) CloneVT() isRecord_Body {
 	return r
 }
 
+func (m *Record_LabelledDocument) CloneVT() isRecord_Body {
+	if m == nil {
+		return (*Record_LabelledDocument)(nil)
+	}
+	r := new(Record_LabelledDocument)
+	r.LabelledDocument = m.LabelledDocument.CloneVT()
+	return r
+}
+
 func (m *Document) CloneVT() *Document {
 	if m == nil {
 		return (*Document)(nil)
@@ -65,6 +74,7 @@ func (m *Document) CloneVT() *Document {
 	r.Deleted = m.Deleted
 	r.OwnerSite = m.OwnerSite
 	r.Seq = m.Seq
+	r.Residency = m.Residency
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -197,6 +207,25 @@ func (m *Record_Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Record_LabelledDocument) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Record_LabelledDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.LabelledDocument != nil {
+		size, err := m.LabelledDocument.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Document) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -226,6 +255,13 @@ func (m *Document) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Residency) > 0 {
+		i -= len(m.Residency)
+		copy(dAtA[i:], m.Residency)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Residency)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.Parts) > 0 {
 		for iNdEx := len(m.Parts) - 1; iNdEx >= 0; iNdEx-- {
@@ -388,6 +424,18 @@ func (m *Record_Summary) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Record_LabelledDocument) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LabelledDocument != nil {
+		l = m.LabelledDocument.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Document) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -413,6 +461,10 @@ func (m *Document) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Residency)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -568,6 +620,47 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Record_Summary{Summary: v}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LabelledDocument", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Record_LabelledDocument); ok {
+				if err := oneof.LabelledDocument.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Document{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Record_LabelledDocument{LabelledDocument: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -755,6 +848,38 @@ func (m *Document) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Parts = append(m.Parts, make([]byte, postIndex-iNdEx))
 			copy(m.Parts[len(m.Parts)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Residency = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

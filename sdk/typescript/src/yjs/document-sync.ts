@@ -1,7 +1,7 @@
 import * as Y from "yjs";
 import { coalesceCalls } from "../async.ts";
 import type { Client } from "../client.ts";
-import type { QueueMetadata, RestoredEdits } from "../edit-store.ts";
+import type { QueueMetadata, RestoredEdits, YjsSettings } from "../edit-store.ts";
 import { callIsolated } from "../emitter.ts";
 import { BivaneError, hasErrorCode } from "../errors.ts";
 import type { PendingEdit } from "../outbox.ts";
@@ -40,6 +40,7 @@ const READ_ONLY_REFUSAL = new BivaneError(
 export interface SyncContext {
   client: Client;
   readOnly: boolean;
+  residency?: string;
   /** The origin of the transactions that apply stored updates. */
   origin: unknown;
   reportWarning: (error: BivaneError) => void;
@@ -58,7 +59,7 @@ export class DocumentSync {
   /** The updates of pages, until the session is synced. An editor would act on an earlier state. */
   private receivedUpdates: Update[] = [];
   private receivedIds = new ReceivedIds();
-  private readonly yjsOptions: { keepDeleted: boolean };
+  private readonly yjsOptions: YjsSettings;
   private hasSynced = false;
   /** The Y.Doc or the session may now have what restored updates wait for. */
   private isReleaseDue = false;
@@ -74,7 +75,7 @@ export class DocumentSync {
     hasLocalChanges = false,
   ) {
     const { client, readOnly, reportWarning } = context;
-    const yjs = (this.yjsOptions = { keepDeleted: !doc.gc });
+    const yjs = (this.yjsOptions = { keepDeleted: !doc.gc, residency: context.residency });
     const source = {
       adoptEdits: (restored: RestoredEdits, metadata?: QueueMetadata) =>
         this.adoptEdits(restored, metadata),

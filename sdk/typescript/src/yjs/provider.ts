@@ -28,6 +28,8 @@ export interface YjsProviderOptions {
   subdocuments?: boolean;
   /** Whether to open the document at once. Lexical needs false, and calls `connect` itself. Default: true. */
   connect?: boolean;
+  /** A new document, and each new subdocument, stays at the nodes with this label. */
+  residency?: string;
 }
 
 /** What an editor with a YjsProvider shows to its user. */
@@ -113,10 +115,10 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
   connect(): void {
     if (this.phase !== "disconnected") return;
     const { client, documentId, doc } = this;
-    const { readOnly = false, subdocuments = true } = this.options;
+    const { readOnly = false, subdocuments = true, residency } = this.options;
     const reportWarning = (error: BivaneError) => this.emit("warning", error);
     const handleChange = () => this.emitChanges();
-    const context = { client, readOnly, origin: this, reportWarning };
+    const context = { client, readOnly, residency, origin: this, reportWarning };
     doc.off("update", this.recordUntrackedChange);
     const sync = new DocumentSync(context, documentId, doc, handleChange, this.hasLocalChanges);
     this.binding = {

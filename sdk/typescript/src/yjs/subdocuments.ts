@@ -160,7 +160,8 @@ export class Subdocuments {
     } else if (successors.length > 0) {
       for (const successor of successors) successor.takeReleasedQueues();
     } else if (isStored) {
-      this.closedInstances.startSending(documentId, { keepDeleted: !doc.gc }, failure);
+      const yjs = { keepDeleted: !doc.gc, residency: this.context.residency };
+      this.closedInstances.startSending(documentId, yjs, failure);
     }
     for (const instance of instances) this.updateChild(instance);
   }

@@ -292,7 +292,11 @@ export interface Open {
     | boolean
     | undefined;
   /** The client is searching for a nearer site. For 3 s the session does not pull the document toward this one. */
-  provisional?: boolean | undefined;
+  provisional?:
+    | boolean
+    | undefined;
+  /** See Request.residency. It requires editor. */
+  residency?: string | undefined;
 }
 
 /**
@@ -501,6 +505,13 @@ export interface Close {
 export interface Request {
   documentId: string;
   token: string;
+  /**
+   * For create, copy and store_yjs_update: a new document stays at the nodes with this label. One that exists without it,
+   * or a token with another, gets "residency_conflict".
+   */
+  residency?:
+    | string
+    | undefined;
   /** Needs "read". */
   read?:
     | Read
@@ -748,7 +759,11 @@ export interface Location {
   /** See Fence. */
   fenceCount: number;
   /** Identifies the stored snapshot, for the HTTP parameter of this name. Unset if the node lacks that parameter. */
-  snapshotIndex?: number | undefined;
+  snapshotIndex?:
+    | number
+    | undefined;
+  /** The label of every node with a replica, if the document has one. */
+  residency?: string | undefined;
 }
 
 /** Replica is one voting copy of a document. */
@@ -1938,6 +1953,7 @@ function createBaseOpen(): Open {
     yjsStateVector: undefined,
     hasEdits: undefined,
     provisional: undefined,
+    residency: undefined,
   };
 }
 
@@ -1987,6 +2003,9 @@ export const Open: MessageFns<Open> = {
     }
     if (message.provisional !== undefined) {
       writer.uint32(240).bool(message.provisional);
+    }
+    if (message.residency !== undefined) {
+      writer.uint32(4002).string(message.residency);
     }
     return writer;
   },
@@ -2122,6 +2141,14 @@ export const Open: MessageFns<Open> = {
             }
 
             message.provisional = reader.bool();
+            continue;
+          }
+          case 500: {
+            if (tag !== 4002) {
+              break;
+            }
+
+            message.residency = reader.string();
             continue;
           }
         }
@@ -3280,6 +3307,7 @@ function createBaseRequest(): Request {
   return {
     documentId: "",
     token: "",
+    residency: undefined,
     read: undefined,
     create: undefined,
     locate: undefined,
@@ -3302,6 +3330,9 @@ export const Request: MessageFns<Request> = {
     }
     if (message.token !== "") {
       writer.uint32(18).string(message.token);
+    }
+    if (message.residency !== undefined) {
+      writer.uint32(4002).string(message.residency);
     }
     if (message.read !== undefined) {
       Read.encode(message.read, writer.uint32(26).fork()).join();
@@ -3369,6 +3400,14 @@ export const Request: MessageFns<Request> = {
             }
 
             message.token = reader.string();
+            continue;
+          }
+          case 500: {
+            if (tag !== 4002) {
+              break;
+            }
+
+            message.residency = reader.string();
             continue;
           }
           case 3: {
@@ -4796,6 +4835,7 @@ function createBaseLocation(): Location {
     sizeBytes: 0,
     fenceCount: 0,
     snapshotIndex: undefined,
+    residency: undefined,
   };
 }
 
@@ -4824,6 +4864,9 @@ export const Location: MessageFns<Location> = {
     }
     if (message.snapshotIndex !== undefined) {
       writer.uint32(64).uint64(message.snapshotIndex);
+    }
+    if (message.residency !== undefined) {
+      writer.uint32(4002).string(message.residency);
     }
     return writer;
   },
@@ -4903,6 +4946,14 @@ export const Location: MessageFns<Location> = {
             }
 
             message.snapshotIndex = longToNumber(reader.uint64());
+            continue;
+          }
+          case 500: {
+            if (tag !== 4002) {
+              break;
+            }
+
+            message.residency = reader.string();
             continue;
           }
         }
