@@ -93,6 +93,7 @@ paths:
       operationId: createDocumentWithPrefix
       summary: Create a document with a generated ID. Needs "write". A retry creates another document.
       parameters:
+        - $ref: "#/components/parameters/Residency"
         - { name: prefix, in: query, description: "The start of the ID, of at most 230 bytes.", schema: { type: string } }
       responses:
         "201": { $ref: "#/components/responses/Creation" }
@@ -105,6 +106,7 @@ paths:
       operationId: createDocument
       summary: Create a document. Needs "write".
       parameters:
+        - $ref: "#/components/parameters/Residency"
         - { name: copy_from, in: query, description: The document whose content the new one gets. Needs "read" on it., schema: { type: string } }
         - { name: at_seq, in: query, description: Copy that document as it was at this seq. Needs "history" on it., schema: { $ref: "#/components/schemas/Number" } }
       responses:
@@ -173,6 +175,7 @@ paths:
         - { name: client_id, in: query, description: The author. Without it a repeated request is a new edit., schema: { type: string, minLength: 1, maxLength: 256 } }
         - { name: client_seq, in: query, description: The author's number for the edit. It and client_id require each other., schema: { type: integer, minimum: 1 } }
         - { name: expected_seq, in: query, description: Append only if this is the last seq., schema: { $ref: "#/components/schemas/Number" } }
+        - $ref: "#/components/parameters/Residency"
         - { name: known_seq, in: query, description: The latest seq that the author had seen when it first sent the edit. It requires client_id., schema: { $ref: "#/components/schemas/Number" } }
       requestBody:
         description: The edit, of 0 bytes to 4 MiB.
@@ -251,6 +254,8 @@ paths:
     patch:
       operationId: storeYjsUpdate
       summary: Store the new part of a Yjs update as one edit. Needs "write".
+      parameters:
+        - $ref: "#/components/parameters/Residency"
       requestBody:
         description: A Yjs v1 update of up to 192 MiB.
         required: true
@@ -278,6 +283,7 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, bearerFormat: JWT }
   parameters:
+    Residency: { name: residency, in: query, description: A new document stays at the nodes with this label. One that exists without it gets residency_conflict., schema: { type: string } }
     DocumentID:
       name: id
       in: path
@@ -371,6 +377,7 @@ components:
         reason: { type: string }
         fence_count: { $ref: "#/components/schemas/Number" }
         snapshot_index: { $ref: "#/components/schemas/Number" }
+        residency: { type: string }
         size_bytes: { $ref: "#/components/schemas/Number" }
     Sites:
       type: object
@@ -427,6 +434,8 @@ components:
             - move_refused
             - invalid_cursor
             - upgrade_pending
+            - residency_conflict
+            - residency_unsatisfiable
             - edit_too_large
             - document_too_large
             - invalid_request

@@ -214,7 +214,11 @@ export class Client extends Emitter<ClientEvents> {
     const { atSeq } = encodeVersion(options);
     const send: SendAttempt<protocol.Response> = async (connection, token, signal) => {
       const copy = { sourceId, atSeq, sourceToken: await this.context.fetchToken(sourceId) };
-      return sendRequest(connection, { documentId, token, copy, residency: options.residency }, signal);
+      return sendRequest(
+        connection,
+        { documentId, token, copy, residency: options.residency },
+        signal,
+      );
     };
     return (await this.runRequest(documentId, options, send)).created;
   }
@@ -249,7 +253,11 @@ export class Client extends Emitter<ClientEvents> {
   /** Creates the document if it does not exist, and reports whether this call created it. */
   async create(documentId: string, options: CreateOptions = {}): Promise<boolean> {
     const create = { creationId: generateCreationId() };
-    const response = await this.runOperation(documentId, { create, residency: options.residency }, options);
+    const response = await this.runOperation(
+      documentId,
+      { create, residency: options.residency },
+      options,
+    );
     return response.created;
   }
 
@@ -259,7 +267,11 @@ export class Client extends Emitter<ClientEvents> {
    */
   async createWithPrefix(prefix: string, options: CreateOptions = {}): Promise<string> {
     validation.validateIdPrefix(prefix);
-    const request = { documentId: prefix, create: { generatesId: true }, residency: options.residency };
+    const request = {
+      documentId: prefix,
+      create: { generatesId: true },
+      residency: options.residency,
+    };
     const response = await this.retryAttempts(prefix, options, (connection, token, signal) =>
       sendRequest(connection, { ...request, token }, signal),
     );

@@ -17,7 +17,19 @@ export type { CopyOptions, VersionOptions, VersionSelector } from "./history.ts"
 export { IndexedDbEditStore } from "./indexeddb-store.ts";
 export type { ChangeOptions, ListOptions } from "./listing.ts";
 export type { Ack, PendingEdit } from "./outbox.ts";
-export type { Change, ChangePage, DocumentList, Edit, ListedDocument, Location, Opened, Page, Presence, Replica, Snapshot } from "./protocol.ts";
+export type {
+  Change,
+  ChangePage,
+  DocumentList,
+  Edit,
+  ListedDocument,
+  Location,
+  Opened,
+  Page,
+  Presence,
+  Replica,
+  Snapshot,
+} from "./protocol.ts";
 export type { Version, VersionPage } from "./protocol.ts";
 export type { CreateOptions, RequestOptions, ResidencyOption } from "./requests.ts";
 export type { SessionEvents, SessionOptions } from "./session-types.ts";
