@@ -123,7 +123,7 @@ func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.E
 
 // submitStep runs a step of a job.
 func (h *Handler) submitStep(ctx context.Context, target Target, request *wire.Request) (*wire.Response, *protocol.Error) {
-	request.HistoryId, request.Tenant = target.HistoryID, uint32(target.Tenant)
+	request.HistoryId, request.Tenant, request.Residency = target.HistoryID, uint32(target.Tenant), target.Residency
 	return step.Submit(ctx, h.config.Service, target.DocumentID, request)
 }
 

@@ -195,6 +195,15 @@ describe("with tokens", () => {
     },
   );
 
+  test("the claim residency labels a new document", async () => {
+    const name = randomUUID();
+    const claims = { sub: "ana", document: name, permissions: ["write"], residency: "europe" };
+    const token = await signToken(claims);
+    const provider = createProvider(4, createSocket(4, getUrl(3)), name, { token });
+    await expect.poll(() => isSaved(provider)).toBe(true);
+    expect((await getClient().locate(name)).residency).toBe("europe");
+  });
+
   test("a token that is not renewed ends its document", async () => {
     const name = randomUUID();
     const reasons: string[] = [];
