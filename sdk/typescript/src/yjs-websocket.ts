@@ -4,11 +4,15 @@ import type { Connection } from "./connection.ts";
 import type { Connector } from "./connector.ts";
 import { BivaneError } from "./errors.ts";
 
-const YJS_PATH = "/yjs/";
-/** The first byte of the messages that carry updates. */
+/** Captures the path and the query of either protocol. */
+const URL_PATTERN = /\/\/[^/]*(?:\/.*?)??(\/yjs\/.*|\/hocuspocus\/?(?:\?.*)?)$/s;
+/** The first byte of the y-websocket messages that carry updates. */
 const SYNC_MESSAGE_TYPE = 0;
 /** After this long without a node, an open socket reports a close, so that the provider shows its real status. */
 const MAX_GAP_MS = 1000;
+/** Exceeds the 2 s for which a busy node holds a handshake. Behind a load balancer, it may have reached a node that hangs. */
+const FIRST_HANDSHAKE_TIMEOUT_MS = 2500;
+const HANDSHAKE_ROUND_TRIPS = 4;
 const SEARCH_POLL_INTERVAL_MS = 10;
 const ABNORMAL_CLOSE = { code: 1006, reason: "" };
 
@@ -24,7 +28,7 @@ function isRefusal({ code }: CloseStatus): boolean {
 }
 
 /**
- * The part of WebSocket that y-websocket uses, connected to whichever node a Connector uses. After a change
+ * The part of WebSocket that y-websocket and Hocuspocus use, connected to whichever node a Connector uses. After a change
  * of node it calls `onopen` again, without a close. The provider then syncs as after a reconnect, which
  * also sends the updates of the gap, but skips its backoff and keeps the other users' awareness states.
  */
@@ -38,38 +42,52 @@ export class FollowingWebSocket {
   onmessage: ((event: MessageEvent) => void) | null = null;
   onclose: ((status: CloseStatus) => void) | null = null;
 
+  /** Between two nodes this is undefined or connecting, while `readyState` stays OPEN: Hocuspocus would queue its messages. */
   private socket?: WebSocket;
+  private readonly isHocuspocus: boolean;
+  private handshakeTimer?: ReturnType<typeof setTimeout>;
   private gapTimer?: ReturnType<typeof setTimeout>;
   private readonly controller = new AbortController();
 
-  /** Of `url`, only the part from "/yjs/" on counts. */
+  /** Of `url`, only the part from "/yjs/" or "/hocuspocus" on counts. */
   constructor(
     private readonly connector: Connector,
     readonly url: string,
     private readonly protocols: string | string[] = [],
   ) {
-    const pathIndex = url.indexOf(YJS_PATH, url.indexOf("//") + 2);
-    if (pathIndex < 0) {
-      const message = 'the serverUrl of a WebsocketProvider must end with "/yjs"';
+    const path = URL_PATTERN.exec(url)?.[1];
+    if (!path) {
+      const message = 'the URL of a provider must end with "/yjs" or "/hocuspocus"';
       throw new BivaneError("invalid_request", message);
     }
+    this.isHocuspocus = path.startsWith("/hocuspocus");
     connector.editors.add(this);
-    this.followClient(url.slice(pathIndex)).then(
+    this.followClient(path).then(
       (status) => this.finish(status),
       () => this.finish(ABNORMAL_CLOSE),
     );
   }
 
-  /** The protocol has no acks, so any update may be pending while there is no node. */
+  /** Hocuspocus adds one listener for each type. */
+  addEventListener(type: string, listener: unknown): void {
+    Reflect.set(this, `on${type}`, listener);
+  }
+
+  removeEventListener(type: string): void {
+    this.addEventListener(type, null);
+  }
+
+  /** This class sees no acks, so any update may be pending while there is no node. */
   hasPendingEdits(): boolean {
-    return this.readyState === this.CONNECTING;
+    return this.socket?.readyState !== this.OPEN;
   }
 
   /** Drops `data` between two nodes. */
   send(data: Uint8Array<ArrayBuffer>): void {
-    if (this.readyState !== this.OPEN) return;
-    this.socket!.send(data);
-    if (data[0] === SYNC_MESSAGE_TYPE) this.connector.connection?.liveness!.checkAfterSend();
+    if (this.socket?.readyState !== this.OPEN) return;
+    this.socket.send(data);
+    if (this.isHocuspocus || data[0] === SYNC_MESSAGE_TYPE)
+      this.connector.connection?.liveness!.checkAfterSend();
   }
 
   close(): void {
@@ -88,14 +106,17 @@ export class FollowingWebSocket {
 
   /** Resolves when a node that the client stays with has closed the socket. */
   private async followClient(path: string): Promise<CloseStatus> {
-    for (;;) {
+    for (let timeoutMs = FIRST_HANDSHAKE_TIMEOUT_MS; ;) {
       const connection = await this.waitForNode();
-      const status = await this.useNode(connection, path);
+      const status = await this.useNode(connection, path, timeoutMs);
       this.detachSocket();
+      if (status === "timeout") {
+        timeoutMs *= 2;
+        continue;
+      }
       if (status && isRefusal(status)) return status;
       if (this.readyState === this.OPEN) {
-        this.readyState = this.CONNECTING;
-        this.gapTimer = setTimeout(() => this.finish(status ?? ABNORMAL_CLOSE), MAX_GAP_MS);
+        this.gapTimer ??= setTimeout(() => this.finish(status ?? ABNORMAL_CLOSE), MAX_GAP_MS);
       }
       // The client's own connection may be about to end for the same reason.
       await raceAbort(connection.measureRtt(), this.controller.signal);
@@ -116,18 +137,28 @@ export class FollowingWebSocket {
   }
 
   /** Resolves with the status of the socket's close, or with undefined if the client leaves the node first. */
-  private useNode(connection: Connection, path: string): Promise<CloseStatus | undefined> {
+  private useNode(
+    connection: Connection,
+    path: string,
+    timeoutMs: number,
+  ): Promise<CloseStatus | "timeout" | undefined> {
     const socket = createWebSocket(connection.url.replace(/^http/, "ws") + path, this.protocols);
     this.socket = socket;
     socket.binaryType = "arraybuffer";
     socket.onerror = () => {}; // A close follows.
     socket.onmessage = (event) => this.onmessage?.(event);
     socket.onopen = (event) => {
+      clearTimeout(this.handshakeTimer);
       clearTimeout(this.gapTimer);
+      this.gapTimer = undefined;
       this.readyState = this.OPEN;
       this.onopen?.(event);
     };
-    const closed = new Promise<CloseStatus>((resolve) => (socket.onclose = resolve));
+    const closed = new Promise<CloseStatus | "timeout">((resolve) => {
+      socket.onclose = resolve;
+      const networkMs = HANDSHAKE_ROUND_TRIPS * connection.liveness!.rttMs;
+      this.handshakeTimer = setTimeout(() => resolve("timeout"), timeoutMs + networkMs);
+    });
     const { signal } = this.controller;
     return raceAbort(raceAbort(closed, connection.signal), signal).catch(
       () => void signal.throwIfAborted(),
@@ -138,6 +169,7 @@ export class FollowingWebSocket {
     const { socket } = this;
     if (!socket) return;
     this.socket = undefined;
+    clearTimeout(this.handshakeTimer);
     socket.onopen = socket.onmessage = socket.onclose = null;
     socket.close();
   }

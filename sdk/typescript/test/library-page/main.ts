@@ -1,3 +1,4 @@
+import { HocuspocusProvider, HocuspocusProviderWebsocket } from "@hocuspocus/provider";
 import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 import { Client, findNearestUrl, type ClientOptions } from "../../src/index.ts";
@@ -7,6 +8,10 @@ import { YjsProvider } from "../../src/yjs/index.ts";
 class Application {
   client!: Client;
   provider!: YjsProvider;
+  hocuspocus!: HocuspocusProvider;
+  /** The Y.Docs of openWithEachProvider, and how often the sockets of its other providers have closed. */
+  docs: Y.Doc[] = [];
+  closeCount = 0;
   /** The result of getToken, which fails while this is undefined. */
   token?: string = "";
   readonly warningCodes: string[] = [];
@@ -49,6 +54,29 @@ class Application {
     await new Promise((resolve) => provider.once("sync", resolve));
     provider.destroy();
     return provider.doc.getText().toJSON();
+  }
+
+  /** Opens `documentId` with each of the three kinds of provider, which all use the client's node. */
+  openWithEachProvider(documentId: string): void {
+    const WebSocketPolyfill = this.client.createYjsWebSocketClass();
+    const [token, docs] = [this.token!, [new Y.Doc(), new Y.Doc()] as const];
+    const options = { WebSocketPolyfill, params: { token }, disableBc: true };
+    const plain = new WebsocketProvider("ws://ignored/yjs", documentId, docs[0], options);
+    const websocketProvider = new HocuspocusProviderWebsocket({
+      url: "ws://ignored/hocuspocus",
+      WebSocketPolyfill,
+    });
+    this.hocuspocus = new HocuspocusProvider({
+      websocketProvider,
+      name: documentId,
+      token,
+      document: docs[1],
+    });
+    this.hocuspocus.attach();
+    plain.on("connection-close", () => this.closeCount++);
+    websocketProvider.on("close", () => this.closeCount++);
+    this.openDocument(documentId);
+    this.docs = [this.provider.doc, ...docs];
   }
 
   /** Opens the default store's database as the first release does. */
