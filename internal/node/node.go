@@ -223,6 +223,7 @@ func (n *node) startFabric(context.Context) (err error) {
 	// A removal must wait until startGateway has read the queue.
 	n.fabric.Operations().SetQueueCounter(func() int { return 1 })
 	n.gate = capacity.NewGate(n.loop.Admission())
+	go n.gate.Tasks.RunResidentWorker()
 	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), socket.ListenerConfig{
 		MaxConnections: n.descriptors.clientConnections, Gate: n.gate,
 		OnCountChange: func(delta int) { n.transport.AdjustConnectionLimit(-delta) },

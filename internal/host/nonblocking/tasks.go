@@ -14,6 +14,18 @@ type TaskQueue struct {
 	head  int
 	// isStarting is set while a goroutine exists that has not taken its first task.
 	isStarting bool
+	// residentWakeup is not nil while the goroutine of RunResidentWorker waits.
+	residentWakeup chan struct{}
+}
+
+// RunResidentWorker makes its goroutine the first worker of each burst, which saves starting one and growing its stack. It never returns.
+func (q *TaskQueue) RunResidentWorker() {
+	for wakeup := make(chan struct{}, 1); ; q.runWorker() {
+		q.mutex.Lock()
+		q.residentWakeup = wakeup
+		q.mutex.Unlock()
+		<-wakeup
+	}
 }
 
 // Add queues task, and does not block.
@@ -32,9 +44,14 @@ func (q *TaskQueue) CountWaiting() int {
 }
 
 func (q *TaskQueue) startWorker() {
-	if !q.isStarting && q.head < len(q.tasks) {
-		q.isStarting = true
+	if q.isStarting || q.head == len(q.tasks) {
+		return
+	}
+	if q.isStarting = true; q.residentWakeup == nil {
 		go q.runWorker()
+	} else {
+		q.residentWakeup <- struct{}{}
+		q.residentWakeup = nil
 	}
 }
 

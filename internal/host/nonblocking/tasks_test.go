@@ -26,3 +26,17 @@ func TestTasksThatBlockDelayNoOtherAndLeaveNoGoroutine(t *testing.T) {
 		}
 	})
 }
+
+func TestTaskThatBlocksTheResidentWorkerDelaysNoOther(*testing.T) {
+	var tasks nonblocking.TaskQueue
+	go tasks.RunResidentWorker()
+	for range 1000 {
+		released, finished := make(chan struct{}), make(chan struct{})
+		tasks.Add(func() {
+			<-released
+			close(finished)
+		})
+		tasks.Add(func() { close(released) })
+		<-finished
+	}
+}
