@@ -1,6 +1,7 @@
 package invariant
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
@@ -120,6 +121,9 @@ func (b *bootHistory) Set(storeKey, value []byte) {
 	b.Store.Set(storeKey, value)
 	table := disk.Table(storeKey[0])
 	b.checkResidency(storeKey, value)
+	if bytes.Equal(storeKey, cleanStopKey) {
+		b.monitor.stopBootNumbers[b.env.BootID] = len(b.monitor.bootLossCounts)
+	}
 	if table == disk.TableRecoveryMarks && b.isAlive() {
 		b.checkRecoveryMarks(disk.Decode[wire.RecoveryMarks](value))
 	}

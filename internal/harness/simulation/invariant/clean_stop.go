@@ -13,6 +13,8 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
+var cleanStopKey = disk.TableNode.Key("clean-stop")
+
 // promiseHistory holds, by boot number, the highest term of a replica's votes, acks and leaderships, and the highest
 // index that it has acknowledged in that term.
 type promiseHistory map[int]raft.Position
@@ -76,8 +78,8 @@ func (b *bootHistory) hasKeptPromises(key string, replica *replicaHistory) bool 
 	if replica.promiseAtAcceptance != nil {
 		promise = history.getHighest(b.number, *replica.promiseAtAcceptance)
 	}
-	// A higher term on the disk does not show that the disk has the entries which such a boot acknowledged.
-	if history.hasPromiseBetween(b.monitor.bootNumbers[b.stoppedBootID], b.number) {
+	// A higher term on the disk does not show that the disk has the entries which a boot since the stop has acknowledged.
+	if history.hasPromiseBetween(b.monitor.stopBootNumbers[b.stoppedBootID], b.number) {
 		return false
 	}
 	return state.Term > promise.Term || b.mayLackSyncedKeys(key) ||
@@ -87,7 +89,7 @@ func (b *bootHistory) hasKeptPromises(key string, replica *replicaHistory) bool 
 // noteStopToken applies the last clause of the fault bound at the start of a boot: no copy of a cleanly
 // stopped disk starts while all token holders of a home shard of three are removed or duplicated but still run.
 func (b *bootHistory) noteStopToken() {
-	stored, found := b.written.Get(disk.TableNode.Key("clean-stop"))
+	stored, found := b.written.Get(cleanStopKey)
 	if !found {
 		return
 	}

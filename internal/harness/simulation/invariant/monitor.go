@@ -35,8 +35,8 @@ type Monitor struct {
 	boots map[*world.Node]*bootHistory
 	// bootLossCounts holds, by boot ID, the number of disks that the node had lost when that boot started.
 	bootLossCounts map[uint64]int
-	// bootNumbers holds bootHistory.number by boot ID.
-	bootNumbers map[uint64]int
+	// stopBootNumbers holds, by the ID of a boot that has stopped cleanly, the number of the last boot that had started by then.
+	stopBootNumbers map[uint64]int
 	// presentedTokens holds the clean-stop tokens with which a boot has started.
 	presentedTokens       []uint64
 	hasExceededTokenBound bool
@@ -69,7 +69,7 @@ func (n *nodeHistory) hasDisk(matches func(host.Reader) bool) bool {
 func NewMonitor(report func(*Violation)) *Monitor {
 	return &Monitor{
 		OnBoundChange: func() {}, report: report, groups: map[string]*Group{}, nodes: map[string]*nodeHistory{},
-		boots: map[*world.Node]*bootHistory{}, bootLossCounts: map[uint64]int{}, bootNumbers: map[uint64]int{},
+		boots: map[*world.Node]*bootHistory{}, bootLossCounts: map[uint64]int{}, stopBootNumbers: map[uint64]int{},
 	}
 }
 
@@ -89,7 +89,7 @@ func (m *Monitor) ObserveBoot(node *world.Node, env *host.Environment) fabric.Ob
 	}
 	m.bootLossCounts[env.BootID] = len(history.lostDisks)
 	boot := newBootHistory(m, node, env)
-	m.boots[node], m.bootNumbers[env.BootID], env.Disk.Store = boot, boot.number, boot
+	m.boots[node], env.Disk.Store = boot, boot
 	boot.noteStopToken()
 	return fabric.Observer{OnElected: boot.checkElection, OnApplied: boot.checkAppliedEntry}
 }
