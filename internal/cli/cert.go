@@ -16,8 +16,8 @@ import (
 const defaultCertificateDirectory = "certs"
 
 func newCertCommand() *cobra.Command {
-	command := newCommandGroup("cert", "Create the certificates with which nodes authenticate each other",
-		newCertAuthorityCommand(), newCertNodeCommand())
+	command := newCommandGroup("cert", "Create and revoke the certificates with which nodes authenticate each other",
+		newCertAuthorityCommand(), newCertNodeCommand(), newCertRevokeCommand(), newCertEndorseCommand())
 	command.Example = "  bivane cert ca\n  bivane cert node --site paris --node paris-1"
 	return command
 }

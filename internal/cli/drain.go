@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/signing"
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/operations"
 )
@@ -38,7 +39,7 @@ func newDrainCommand(kind targetKind) *cobra.Command {
 It stays draining, also after a restart or Ctrl-C, until it is removed or --cancel is given.`, kind),
 		Args: cobra.ExactArgs(1),
 	}
-	flags := addAdminFlags(command)
+	flags, key := addAdminFlags(command), addOperatorKeyFlag(command)
 	isCancel := command.Flags().Bool("cancel", false, "end the drain, so that it takes replicas again")
 	shouldWait := command.Flags().Bool("wait", true, "show progress until no replica is left")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -46,9 +47,8 @@ It stays draining, also after a restart or Ctrl-C, until it is removed or --canc
 		if err != nil {
 			return err
 		}
-		target := &wire.Target{}
-		request := admin.DrainRequest{Target: kind.newTarget(arguments[0]), Cancel: *isCancel}
-		if err := callAdmin(command.Context(), client, http.MethodPost, admin.PathDrain, request, target); err != nil {
+		target, err := requestDrain(command, client, key, &admin.DrainRequest{Target: kind.newTarget(arguments[0]), Cancel: *isCancel})
+		if err != nil {
 			return err
 		}
 		outcome := "Started draining"
@@ -64,6 +64,16 @@ It stays draining, also after a restart or Ctrl-C, until it is removed or --canc
 		return err
 	}
 	return command
+}
+
+// requestDrain returns the request's target with its site.
+func requestDrain(command *cobra.Command, client admin.Client, key *operatorKey, request *admin.DrainRequest) (*wire.Target, error) {
+	resolved, value := &wire.Target{}, signing.DrainRequested
+	if request.Cancel {
+		value = signing.DrainCancelled
+	}
+	isExpected := expectEntry(signing.DrainOrderPrefix+signing.FormatTarget(request.Site, request.Node), value)
+	return resolved, key.sendCommand(command.Context(), client, signedCall{admin.PathDrain, request, &request.Approval, isExpected}, resolved)
 }
 
 func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.Target) error {

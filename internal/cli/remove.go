@@ -3,12 +3,12 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/signing"
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/operations"
 )
@@ -23,7 +23,7 @@ With --lost, declare that it and its disks are gone: nothing waits for it any lo
 are rebuilt from the others. A removal cannot be undone, and the name cannot be used again.`, kind),
 		Args: cobra.ExactArgs(1),
 	}
-	flags := addAdminFlags(command)
+	flags, key := addAdminFlags(command), addOperatorKeyFlag(command)
 	isLost := command.Flags().Bool("lost", false, "it is down and will not return")
 	isForced := command.Flags().Bool("force", false,
 		"with --lost: also if it still answers, if no node remembers the name, or if at most half of the sites are reachable")
@@ -35,13 +35,13 @@ are rebuilt from the others. A removal cannot be undone, and the name cannot be 
 		}
 		switch target := kind.newTarget(arguments[0]); {
 		case *isLost && *isForced:
-			err = requestRemoval(command, client, target, operations.RemoveForced)
+			err = requestRemoval(command, client, key, target, operations.RemoveForced)
 		case *isLost:
-			err = requestRemoval(command, client, target, operations.RemoveLost)
+			err = requestRemoval(command, client, key, target, operations.RemoveLost)
 		case *isForced:
 			err = errors.New("--force requires --lost")
 		default:
-			err = drainAndRemove(command, client, target)
+			err = drainAndRemove(command, client, key, target)
 		}
 		if err != nil {
 			return err
@@ -54,25 +54,25 @@ are rebuilt from the others. A removal cannot be undone, and the name cannot be 
 	return command
 }
 
-func requestRemoval(command *cobra.Command, client admin.Client, target admin.Target, mode operations.RemovalMode) error {
-	return callAdmin(command.Context(), client, http.MethodPost, admin.PathRemove,
-		admin.RemoveRequest{Target: target, Mode: string(mode)}, nil)
+func requestRemoval(command *cobra.Command, client admin.Client, key *operatorKey, target admin.Target, mode operations.RemovalMode) error {
+	request := &admin.RemoveRequest{Target: target, Mode: string(mode)}
+	isExpected := expectEntry(signing.RemovalPrefix+signing.FormatTarget(target.Site, target.Node), "")
+	return key.sendCommand(command.Context(), client, signedCall{admin.PathRemove, request, &request.Approval, isExpected}, nil)
 }
 
-func drainAndRemove(command *cobra.Command, client admin.Client, target admin.Target) error {
+func drainAndRemove(command *cobra.Command, client admin.Client, key *operatorKey, target admin.Target) error {
 	// The first attempt succeeds for a target that is already drained or removed.
-	if requestRemoval(command, client, target, operations.RemoveDrained) == nil {
+	if requestRemoval(command, client, key, target, operations.RemoveDrained) == nil {
 		return nil
 	}
-	resolved := &wire.Target{}
-	if err := callAdmin(command.Context(), client, http.MethodPost,
-		admin.PathDrain, admin.DrainRequest{Target: target}, resolved); err != nil {
+	resolved, err := requestDrain(command, client, key, &admin.DrainRequest{Target: target})
+	if err != nil {
 		return err
 	}
 	if err := waitUntilDrained(command, client, resolved); err != nil {
 		return fmt.Errorf("%s is not removed yet: %w", operations.DescribeTarget(resolved), err)
 	}
-	return requestRemoval(command, client, target, operations.RemoveDrained)
+	return requestRemoval(command, client, key, target, operations.RemoveDrained)
 }
 
 func describeRepairProgress(status *wire.ClusterStatus) (string, error) {

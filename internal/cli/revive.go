@@ -20,7 +20,7 @@ func newReviveCommand() *cobra.Command {
 With --accept-data-loss, restart each from its most recent surviving replica. Acknowledged edits that this replica had not received are lost.`,
 	}
 	flags := addBulkFlags(command)
-	var options backup.ReviveOptions
+	options := backup.ReviveOptions{SignOrder: addOperatorKeyFlag(command).signEntry}
 	command.Flags().BoolVar(&options.Revive, "accept-data-loss", false, "revive what is found; without it nothing changes")
 	command.RunE = func(command *cobra.Command, documentIDs []string) error {
 		findings, remainingCount := []backup.Finding{}, 0

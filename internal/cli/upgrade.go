@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"net/http"
 
 	"github.com/spf13/cobra"
 
@@ -20,14 +19,14 @@ Every node that answers must run this release, and no split may be under-replica
 can go back, and one that returns with the previous release is refused. It is safe to repeat or interrupt.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addAdminFlags(command)
+	flags, key := addAdminFlags(command), addOperatorKeyFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := flags.newClient()
 		if err != nil {
 			return err
 		}
 		result := &wire.Finalization{}
-		if err := callAdmin(command.Context(), client, http.MethodPost, admin.PathFinalize, nil, result); err != nil {
+		if err := key.endorseState(command, client, admin.PathFinalize, result); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "The cluster has version %d.\n", result.ClusterVersion)

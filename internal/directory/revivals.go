@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/signing"
 )
 
 // The survivor of a home shard may have missed creations, moves and deletions. A revival is therefore incomplete until every
@@ -45,7 +46,9 @@ func (d *Directory) AnnounceRevival(shard *replication.Replica) {
 	}
 	record := &wire.ClusterEntry{Key: revivedRecordKeyPrefix + key, Version: configuration.Generation, Value: disk.Encode(shard.Record())}
 	announce := func() {
-		d.links.State().MergeEntries(record, &wire.ClusterEntry{Key: RevivalKeyPrefix + key, Version: configuration.Generation})
+		// The order is known already, unless an earlier release has revived the shard. An operator then endorses this one.
+		order := &wire.ClusterEntry{Key: signing.RevivalOrderPrefix + key, Version: configuration.Generation}
+		d.links.State().MergeEntries(order, record, &wire.ClusterEntry{Key: RevivalKeyPrefix + key, Version: configuration.Generation})
 	}
 	// The record makes every earlier replica erase itself, so the survivor must not forget it. A single voter serves nobody meanwhile.
 	if location.HasSingleVoter(configuration) {

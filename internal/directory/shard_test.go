@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
@@ -23,6 +24,7 @@ import (
 func newFollowerShard(t *testing.T) *Shard {
 	clock, self := host.NewClock(time.Time{}), &wire.Node{Name: "node", Site: "site", FailureDomain: "site"}
 	env := &host.Environment{
+		Signer:    world.Signer{Self: &wire.Node{}},
 		Admission: admission.New(admission.Config{Clock: clock, Now: clock.Now, Wake: func() {}}),
 		Self:      self, BootID: 1, Clock: clock, Random: rand.New(rand.NewPCG(1, 1)),
 		Disk: host.NewDisk(memory.New(func(uint64) {}), clock), Logger: slog.New(slog.DiscardHandler),

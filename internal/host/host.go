@@ -30,6 +30,7 @@ type Environment struct {
 	Network   Network
 	Disk      *Disk
 	Logger    *slog.Logger
+	Signer    Signer
 	// Allocate passes an empty buffer with capacityBytes to done, in a later event. Clearing a large one
 	// takes too long for the event loop.
 	Allocate func(capacityBytes int, done func([]byte))

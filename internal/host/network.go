@@ -45,7 +45,8 @@ type Network interface {
 // Handshake is what the transport has authenticated about the other end of a connection.
 type Handshake struct {
 	// Site and Node come from the peer's certificate.
-	Site, Node string
+	Site, Node  string
+	Certificate Certificate
 	// StartedAt is a local Clock time. The peer process was alive at some later time.
 	StartedAt time.Duration
 }

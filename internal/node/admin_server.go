@@ -59,12 +59,12 @@ func (n *node) findRunningFabric() *fabric.Fabric {
 func (n *node) requireToken(authorize func(token string) (*auth.Grant, *protocol.Error), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.access.waitForConfirmation()
-		_, refusal := authorize(auth.GetBearerToken(r))
+		grant, refusal := authorize(auth.GetBearerToken(r))
 		if failure := cmp.Or(problem.FromWire(n.access.adminRefusal.Load()), refusal); failure != nil {
 			problem.Write(w, failure)
 			return
 		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, r.WithContext(auth.WithGrant(r.Context(), grant)))
 	})
 }
 
@@ -74,7 +74,7 @@ func (n *node) newFabricHandler() http.Handler {
 	mux.Handle("POST "+admin.PathInitialize, serveJSON(n.initializeCluster))
 	mux.Handle("GET "+admin.PathStatistics, serveJSON(n.getStatistics))
 	mux.HandleFunc("POST "+admin.PathMaintenanceCall, n.serveMaintenanceCall)
-	adminapi.Register(mux, n.loop, n.findRunningFabric)
+	adminapi.Register(mux, n.loop, n.findRunningFabric, n.logger)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if refusal := n.state.readinessRefusal.Load(); !n.state.hasStarted() {
 			problem.Write(w, problem.FromWire(refusal))
@@ -126,6 +126,9 @@ func (n *node) initializeCluster(r *http.Request) (any, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if refusal == nil && !reply.Existed {
+		auth.LogAction(n.logger, "init", auth.GetSubject(r.Context()), "", "address", r.RemoteAddr)
 	}
 	return reply, refusal
 }

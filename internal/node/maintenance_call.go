@@ -84,6 +84,7 @@ func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, protocol.NewError(protocol.CodeUnavailable, "%v", err))
 		return
 	}
+	n.auditMaintenance(r, call, result)
 	output := n.gate.NewWorker(admission.Background).WrapWriter(w)
 	for _, part := range encodeResult(result) {
 		_, _ = output.Write(part) // The command reports an incomplete body.

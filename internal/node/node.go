@@ -37,6 +37,7 @@ import (
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/node/processors"
 	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/security/pki"
 	"github.com/bivane/fabric/internal/serving/mailbox"
 	"github.com/bivane/fabric/internal/storage"
 )
@@ -69,6 +70,7 @@ type node struct {
 	state      publishedState
 	access     accessState
 	cookie     adminCookie
+	bulkAudit  bulkAudit
 
 	peerListener              net.Listener
 	clientServer, adminServer *httpServer
@@ -166,6 +168,7 @@ func (n *node) loadIdentity(context.Context) (err error) {
 		FailureDomain: cmp.Or(n.config.FailureDomain, site), Address: n.config.PeerAdvertise,
 	}
 	n.logger = n.logger.With("node", n.self.Name)
+	n.secrets.verifier.SetLogger(n.logger)
 	return nil
 }
 
@@ -194,6 +197,7 @@ func (n *node) startFabric(context.Context) (err error) {
 		Labels: slices.Compact(slices.Sorted(slices.Values(n.config.Labels))),
 		Self:   n.self, Clock: n.loop.Clock(), Admission: n.loop.Admission(), Random: rand.New(rand.NewChaCha8(seed)),
 		Network: n.transport, Disk: host.NewDisk(n.store, n.loop.Clock()), Logger: n.logger,
+		Signer:  pki.Signer{Credentials: n.secrets.credentials, Authority: n.platform.Authority},
 		Restart: func() { n.reportFailure(errSuperseded) }, RaiseDiskFormat: n.raiseDiskFormat,
 		RunBlocking: func(work, done func()) {
 			go func() {

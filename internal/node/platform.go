@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/node/config"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
+	"github.com/bivane/fabric/internal/security/pki"
 	"github.com/bivane/fabric/internal/storage"
 )
 
@@ -33,6 +34,8 @@ type Platform struct {
 	NetworkWarning  string
 	PlacementPolicy placement.Policy
 	Observer        fabric.Observer
+	// Authority makes the node sign the commands that its admin port authorizes, so that a local cluster needs no key at hand.
+	Authority *pki.Authority
 	// OnTurnEnd runs on the event loop.
 	OnTurnEnd func()
 	// AdminActions maps a path of the admin port to what a POST request there does. An action may step the clock.

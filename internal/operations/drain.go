@@ -91,7 +91,12 @@ func (m *Manager) SetDraining(target *wire.Target, isDraining bool, done func(*w
 		done(target, err)
 		return
 	}
-	m.attemptDrainCommand(target, isDraining, 0, done)
+	order, err := m.Links.Guard().ApproveOrder(m.newDrainOrder(target, isDraining))
+	if err != nil {
+		done(target, err)
+		return
+	}
+	m.attemptDrainCommand(target, order, isDraining, 0, done)
 }
 
 // hasCompleteView reports whether a crawl from this node finds every site and node of its cluster.
@@ -106,25 +111,25 @@ func (m *Manager) checkCompleteView(target *wire.Target) error {
 	return fmt.Errorf("this node is still joining, so it may not know all of %s: repeat the command, or run it at another node", DescribeTarget(target))
 }
 
-func (m *Manager) attemptDrainCommand(target *wire.Target, isDraining bool, conflictCount int, done func(*wire.Target, error)) {
+func (m *Manager) attemptDrainCommand(target *wire.Target, order *wire.ClusterEntry, isDraining bool, conflictCount int, done func(*wire.Target, error)) {
 	m.resolveTarget(target, func(selected selection) {
 		finish := func(err error) { done(selected.target, err) }
 		switch refusal := m.checkRemainingDomains(selected); {
 		case selected.site == nil:
 			done(nil, fmt.Errorf("the cluster has no %s", DescribeTarget(target)))
 		case !isDraining:
-			m.sendDrainingFlag(selected.nodes, false, finish)
+			m.sendDrainingFlag(selected.nodes, order, false, finish)
 		case refusal != nil:
 			done(nil, refusal)
 		default:
-			m.startDrain(selected, finish, func(conflict error) {
+			m.startDrain(selected, order, finish, func(conflict error) {
 				if conflictCount == maxDrainConflictCount {
 					done(nil, conflict)
 					return
 				}
 				// Both commands may have withdrawn, and the first to try again wins.
 				delay := m.Env.DrawBackoff(minDrainRetryDelay, commandTimeout, conflictCount, 1)
-				m.Env.Clock.AfterFunc(delay, func() { m.attemptDrainCommand(target, true, conflictCount+1, done) })
+				m.Env.Clock.AfterFunc(delay, func() { m.attemptDrainCommand(target, order, true, conflictCount+1, done) })
 			})
 		}
 	})
@@ -132,12 +137,12 @@ func (m *Manager) attemptDrainCommand(target *wire.Target, isDraining bool, conf
 
 // startDrain sets the flags and then repeats the check, so at least one of two concurrent commands sees the
 // other. One that finds too few failure domains left withdraws its change, and calls handleConflict, not done.
-func (m *Manager) startDrain(selected selection, done, handleConflict func(error)) {
+func (m *Manager) startDrain(selected selection, order *wire.ClusterEntry, done, handleConflict func(error)) {
 	changedNodes := slices.DeleteFunc(slices.Clone(selected.nodes), func(node *overlay.Node) bool { return node.Draining })
-	m.sendDrainingFlag(selected.nodes, true, func(err error) {
+	m.sendDrainingFlag(selected.nodes, order, true, func(err error) {
 		m.resolveTarget(selected.target, func(verified selection) {
 			if conflict := m.checkRemainingDomains(verified); conflict != nil {
-				m.sendDrainingFlag(changedNodes, false, func(error) { handleConflict(conflict) })
+				m.sendDrainingFlag(changedNodes, order, false, func(error) { handleConflict(conflict) })
 			} else {
 				done(err)
 			}
@@ -145,12 +150,12 @@ func (m *Manager) startDrain(selected selection, done, handleConflict func(error
 	})
 }
 
-func (m *Manager) sendDrainingFlag(nodes []*overlay.Node, isDraining bool, done func(error)) {
+func (m *Manager) sendDrainingFlag(nodes []*overlay.Node, order *wire.ClusterEntry, isDraining bool, done func(error)) {
 	var failedNames []string
 	host.RunForEach(nodes, func(node *overlay.Node, finish func()) {
-		request := &wire.OperatorRequest{Draining: &isDraining, DrainVersion: m.Membership.GetEntry(drainKeyPrefix + node.Node.Name).GetVersion()}
-		callPeer(m.Links.GetPeer(node.Node), request, commandTimeout, func(_ *wire.Message, err error) {
-			if err != nil {
+		request := &wire.OperatorRequest{Draining: &isDraining, Order: order, DrainVersion: m.Membership.GetEntry(drainKeyPrefix + node.Node.Name).GetVersion()}
+		callPeer(m.Links.GetPeer(node.Node), request, commandTimeout, func(reply *wire.Message, err error) {
+			if wire.CheckOutcome(reply, err) != nil {
 				failedNames = append(failedNames, node.Node.Name)
 			}
 			finish()
@@ -161,7 +166,7 @@ func (m *Manager) sendDrainingFlag(nodes []*overlay.Node, isDraining bool, done 
 			return
 		}
 		slices.Sort(failedNames)
-		done(fmt.Errorf("%d of %d nodes applied the change, and %q did not answer: "+
+		done(fmt.Errorf("%d of %d nodes applied the change, and %q did not answer or refused its signature: "+
 			"repeat the command when they run, or use remove --lost if they are gone permanently",
 			len(nodes)-len(failedNames), len(nodes), failedNames))
 	})

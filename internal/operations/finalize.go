@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/network/signing"
 )
 
 // maxNamedNodes bounds the node names in an error.
@@ -24,7 +25,7 @@ func (m *Manager) FinalizeUpgrade(done func(error)) {
 		return
 	}
 	if m.Env.ClusterVersion.IsFinalized() {
-		m.spreadClusterVersion(done)
+		m.spreadState(done)
 		return
 	}
 	m.CollectStatus(true, func(status *wire.ClusterStatus) {
@@ -32,9 +33,9 @@ func (m *Manager) FinalizeUpgrade(done func(error)) {
 			done(err)
 			return
 		}
-		m.Env.Logger.Warn("an operator finalized the upgrade", "cluster_version", version.MaxCluster)
-		m.Links.RaiseClusterVersion(m.Membership.ClusterID())
-		m.spreadClusterVersion(done)
+		// Nodes check signatures from now on, and the entries so far may have none.
+		finalization := &wire.ClusterEntry{Key: signing.FormatVersionKey(m.Membership.ClusterID()), Version: uint64(version.MaxCluster)}
+		m.mergeOrders(done, append(m.Links.Guard().ListEndorsements(), finalization)...)
 	})
 }
 
@@ -62,8 +63,8 @@ func checkFinalization(status *wire.ClusterStatus) error {
 	}
 }
 
-// spreadClusterVersion returns when every reachable node has the version, because it precedes the query of each.
-func (m *Manager) spreadClusterVersion(done func(error)) {
+// spreadState returns when every reachable node has this one's cluster state, because that precedes the query of each.
+func (m *Manager) spreadState(done func(error)) {
 	m.Links.State().RunWhenDurable(func() {
 		m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
 			host.RunForEach(slices.Concat(reached, unreachable), func(site *overlay.Site, finish func()) {

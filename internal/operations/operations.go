@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -77,12 +78,15 @@ func (m *Manager) HandleRequest(from *link.Peer, message *wire.Message) {
 		m.answerQuery(request.Status, func(status *wire.SiteStatus) {
 			from.Reply(message, &wire.Message{Body: &wire.Message_SiteStatus{SiteStatus: status}})
 		})
+	case (request.Draining != nil || request.Remove != nil) && !m.admitOrder(request):
+		m.Env.Logger.Warn("refused a drain or a removal that no operator has signed, or that a later one has replaced", "peer", from.Node().Name)
+		from.Reply(message, wire.NewOutcome(errOrderRefused))
 	case request.Draining != nil:
 		m.Env.Logger.Info("an operator set the draining flag", "draining", *request.Draining, "through", from.Node().Name)
 		m.SetLocalDraining(*request.Draining, request.DrainVersion)
 		m.Env.Disk.AfterSync(acknowledge)
 	case request.Remove != nil:
-		m.Membership.DeclareLost(request.Remove.Site, request.Remove.Node, acknowledge)
+		m.Membership.MergeRemoval(cmp.Or(request.Order, membership.NewRemovalEntry(request.Remove.Site, request.Remove.Node)), acknowledge)
 	case request.CheckLinks:
 		m.checkLinks(acknowledge)
 	default:

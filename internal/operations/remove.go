@@ -7,6 +7,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
@@ -127,9 +128,15 @@ func checkRemovable(node *wire.NodeStatus, mode RemovalMode) error {
 // declareLost records the removal here and, if one answers, in another failure domain, so that it
 // outlives this node. It needs no quorum.
 func (m *Manager) declareLost(target *wire.Target, done func(error)) {
+	removal := membership.NewRemovalEntry(target.Site, target.Node)
+	order, err := m.Links.Guard().ApproveOrder(removal)
+	if err != nil {
+		done(err)
+		return
+	}
 	m.Env.Logger.Warn("an operator removed a name from the cluster", "removed_site", target.Site, "removed_node", target.Node)
 	declareLocally := func(*wire.Message, error) {
-		m.Membership.DeclareLost(target.Site, target.Node, func() { done(nil) })
+		m.Membership.MergeRemoval(cmp.Or(order, removal), func() { done(nil) })
 	}
 	sites := m.Overlay.NearestSites()
 	index := slices.IndexFunc(sites, func(site *overlay.Site) bool {
@@ -139,5 +146,5 @@ func (m *Manager) declareLost(target *wire.Target, done func(error)) {
 		declareLocally(nil, nil)
 		return
 	}
-	callPeer(m.Overlay.HostPeer(sites[index], 0, overlay.Constraints{}), &wire.OperatorRequest{Remove: target}, commandTimeout, declareLocally)
+	callPeer(m.Overlay.HostPeer(sites[index], 0, overlay.Constraints{}), &wire.OperatorRequest{Remove: target, Order: order}, commandTimeout, declareLocally)
 }

@@ -69,7 +69,7 @@ func (l *endpointList) updateMembers(links *link.Manager, configuration *wire.Co
 	updated := make(endpointList, 0, len(configuration.Members))
 	for _, member := range configuration.Members {
 		known := l.findByID(member.ReplicaId)
-		if known == nil {
+		if known == nil || known.peer.Node().Name != member.Node.Name {
 			known = &endpoint{replicaID: member.ReplicaId, peer: links.GetPeer(member.Node)}
 		}
 		// A node repeats its request while it drains, so one that is no longer draining is kept.

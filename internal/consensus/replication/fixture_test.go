@@ -12,6 +12,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
@@ -107,6 +108,7 @@ func newFixture(t *testing.T) fixture {
 		Admission: admission.New(admission.Config{Clock: clock, Now: clock.Now, Wake: func() {}}),
 		Self:      configuration.Members[0].Node, BootID: 1, Clock: clock, Random: rand.New(rand.NewPCG(1, 1)), Network: h,
 		Disk: host.NewDisk(countingStore{memory.New(func(syncID uint64) { h.lastSyncID = syncID }), h}, clock), Logger: slog.New(slog.DiscardHandler),
+		Signer: world.Signer{Self: configuration.Members[0].Node},
 	}
 	engine := NewEngine(env, link.NewManager(env, fixtureLinkHandler{}), h, h)
 	key := location.DocumentKey("notes")

@@ -152,6 +152,11 @@ func (e *Engine) discardIncompleteTransfers() {
 func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
 	engine, key := i.engine, i.key
 	applied := raft.Position{Term: header.AppliedTerm, Index: header.AppliedIndex}
+	if state := engine.catalog.FindState(key); state != nil && state.ReplicaId == header.ReplicaId &&
+		state.Record.Configuration.GroupId == header.Record.Configuration.GroupId && isForged(state, owner, header.SenderId) {
+		i.Discard()
+		return errors.New("the transfer does not come from the node of the replica that it names")
+	}
 	if !header.Record.Configuration.Deleted {
 		engine.HandleRemoval(key, header.Record)
 	}

@@ -56,6 +56,13 @@ func (e *Engine) reportUnknownSender(key string, state *wire.ReplicaState, from 
 	}
 }
 
+// isForged reports whether the replica with state knows that senderID is on another node than from, which TLS has authenticated.
+// It cannot tell for a sender that is newer than its configuration.
+func isForged(state *wire.ReplicaState, from *link.Peer, senderID uint64) bool {
+	member := location.FindMember(state.Record.Configuration, senderID)
+	return member != nil && member.Node.Name != from.Node().Name
+}
+
 // isRecipient reports whether message is for the replica with state, which may be nil.
 func isRecipient(state *wire.ReplicaState, message envelope) bool {
 	return state != nil && state.ReplicaId == message.GetTo() && state.Record.Configuration.GroupId == message.GetGroupId()
@@ -100,6 +107,9 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		if replica == nil {
 			return
 		}
+	}
+	if isForged(replica.state, from, message.From) {
+		return
 	}
 	if replica.IsRecovering() {
 		e.reportUnknownSender(key, replica.state, from, message)

@@ -14,24 +14,33 @@ func (e *Engine) HandleSignal(from *link.Peer, key string, signal *wire.Signal) 
 	}
 	switch signal.Kind {
 	case wire.SignalKind_SIGNAL_KIND_CHECK_LEADER, wire.SignalKind_SIGNAL_KIND_WAKE, wire.SignalKind_SIGNAL_KIND_DRAINING:
-		if replica := e.findRecipient(from, key, signal); replica != nil {
+		if replica := e.findRecipient(from, key, signal); replica != nil && !isForged(replica.state, from, signal.From) {
 			replica.signaler.handleDemand(replica.endpoints.findByID(signal.From), signal)
 		}
 	case wire.SignalKind_SIGNAL_KIND_SETTLED:
-		e.adoptProgress(key, signal)
+		e.adoptPeerProgress(from, key, signal)
 	default:
 		replica := e.replicas[key]
 		if replica == nil && (signal.Kind == wire.SignalKind_SIGNAL_KIND_CLOSED || signal.Kind == wire.SignalKind_SIGNAL_KIND_IDLE) {
 			if replica = e.loadIfUnapplied(key, signal); replica == nil {
-				e.adoptProgress(key, signal)
+				e.adoptPeerProgress(from, key, signal)
 			}
 		}
 		if replica == nil || replica.ID() != signal.To || replica.Configuration().GroupId != signal.GroupId {
 			return
 		}
-		if sender := replica.endpoints.findByID(signal.From); sender != nil {
+		if sender := replica.endpoints.findByID(signal.From); sender != nil && sender.peer == from {
 			replica.signaler.handleNotice(sender, signal)
 		}
+	}
+}
+
+func (e *Engine) adoptPeerProgress(from *link.Peer, key string, notice *wire.Signal) {
+	if notice.SettledDuties == 0 {
+		return
+	}
+	if state := e.catalog.FindState(key); state != nil && !isForged(state, from, notice.From) {
+		e.adoptProgress(key, notice)
 	}
 }
 

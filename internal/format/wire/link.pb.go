@@ -386,7 +386,9 @@ type Hello struct {
 	MinClusterVersion uint32 `protobuf:"varint,20,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
 	MaxClusterVersion uint32 `protobuf:"varint,21,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// The sender's host.DiskPressure.
-	DiskPressure  uint32 `protobuf:"varint,300,opt,name=disk_pressure,json=diskPressure,proto3" json:"disk_pressure,omitempty"`
+	DiskPressure uint32 `protobuf:"varint,300,opt,name=disk_pressure,json=diskPressure,proto3" json:"disk_pressure,omitempty"`
+	// That of the boot entry which node, start_count and boot_id describe, until a frame is acknowledged.
+	BootSignature *Signature `protobuf:"bytes,520,opt,name=boot_signature,json=bootSignature,proto3" json:"boot_signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +577,13 @@ func (x *Hello) GetDiskPressure() uint32 {
 	return 0
 }
 
+func (x *Hello) GetBootSignature() *Signature {
+	if x != nil {
+		return x.BootSignature
+	}
+	return nil
+}
+
 // BulkAcknowledgement acknowledges a frame of a bulk connection. The control connection carries
 // it, where it cannot wait behind a large frame.
 type BulkAcknowledgement struct {
@@ -665,7 +674,7 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\x12claimed_cluster_id\x18\x02 \x01(\x06R\x10claimedClusterId\x12,\n" +
 	"\x12receiver_is_member\x18\x03 \x01(\bR\x10receiverIsMember\x122\n" +
 	"\x05entry\x18\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05entry\x12+\n" +
-	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\x86\x06\n" +
+	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\xc9\x06\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12(\n" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
@@ -694,7 +703,8 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\bstopping\x18\x13 \x01(\bR\bstopping\x12.\n" +
 	"\x13min_cluster_version\x18\x14 \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x15 \x01(\rR\x11maxClusterVersion\x12$\n" +
-	"\rdisk_pressure\x18\xac\x02 \x01(\rR\fdiskPressure\"A\n" +
+	"\rdisk_pressure\x18\xac\x02 \x01(\rR\fdiskPressure\x12A\n" +
+	"\x0eboot_signature\x18\x88\x04 \x01(\v2\x19.bivane.wire.v1.SignatureR\rbootSignature\"A\n" +
 	"\x13BulkAcknowledgement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"
@@ -723,6 +733,7 @@ var file_bivane_wire_v1_link_proto_goTypes = []any{
 	(*ClusterUpdate)(nil),       // 7: bivane.wire.v1.ClusterUpdate
 	(*ClusterEntry)(nil),        // 8: bivane.wire.v1.ClusterEntry
 	(*Node)(nil),                // 9: bivane.wire.v1.Node
+	(*Signature)(nil),           // 10: bivane.wire.v1.Signature
 }
 var file_bivane_wire_v1_link_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Frame.messages:type_name -> bivane.wire.v1.Message
@@ -736,11 +747,12 @@ var file_bivane_wire_v1_link_proto_depIdxs = []int32{
 	7,  // 8: bivane.wire.v1.Frame.revocation_update:type_name -> bivane.wire.v1.ClusterUpdate
 	8,  // 9: bivane.wire.v1.RefusalDetail.entry:type_name -> bivane.wire.v1.ClusterEntry
 	9,  // 10: bivane.wire.v1.Hello.node:type_name -> bivane.wire.v1.Node
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 11: bivane.wire.v1.Hello.boot_signature:type_name -> bivane.wire.v1.Signature
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_link_proto_init() }

@@ -394,7 +394,9 @@ type Inspection struct {
 	// A record of the group. Without one the node looks for it.
 	Record *Record `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// Revive the group if it is CONDITION_REVIVABLE.
-	Revive        bool `protobuf:"varint,2,opt,name=revive,proto3" json:"revive,omitempty"`
+	Revive bool `protobuf:"varint,2,opt,name=revive,proto3" json:"revive,omitempty"`
+	// With revive: the Diagnosis.unsigned_order of an earlier call, which the operator has signed.
+	Order         *ClusterEntry `protobuf:"bytes,520,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *Inspection) GetRevive() bool {
 	return false
 }
 
+func (x *Inspection) GetOrder() *ClusterEntry {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 // Diagnosis answers an Inspection.
 type Diagnosis struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +462,10 @@ type Diagnosis struct {
 	Survivor  string   `protobuf:"bytes,3,opt,name=survivor,proto3" json:"survivor,omitempty"`
 	LostNodes []string `protobuf:"bytes,4,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// Last seq of a revived document.
-	Seq           uint64 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
+	Seq uint64 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The group was not revived, because that needs an operator's signature on this entry, for the cluster with cluster_id.
+	UnsignedOrder *ClusterEntry `protobuf:"bytes,520,opt,name=unsigned_order,json=unsignedOrder,proto3" json:"unsigned_order,omitempty"`
+	ClusterId     uint64        `protobuf:"fixed64,521,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +535,20 @@ func (x *Diagnosis) GetSeq() uint64 {
 	return 0
 }
 
+func (x *Diagnosis) GetUnsignedOrder() *ClusterEntry {
+	if x != nil {
+		return x.UnsignedOrder
+	}
+	return nil
+}
+
+func (x *Diagnosis) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 // Revive makes a replica the only voter of its group, and commits its whole log. A Response with the
 // document's last seq answers it.
 type Revive struct {
@@ -540,8 +566,10 @@ type Revive struct {
 	// For the fields of Configuration with these names.
 	Lineage               []uint64 `protobuf:"fixed64,8,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	MinDocumentGeneration uint64   `protobuf:"varint,9,opt,name=min_document_generation,json=minDocumentGeneration,proto3" json:"min_document_generation,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The entry with which an operator has allowed generation.
+	Order         *ClusterEntry `protobuf:"bytes,520,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revive) Reset() {
@@ -635,6 +663,13 @@ func (x *Revive) GetMinDocumentGeneration() uint64 {
 		return x.MinDocumentGeneration
 	}
 	return 0
+}
+
+func (x *Revive) GetOrder() *ClusterEntry {
+	if x != nil {
+		return x.Order
+	}
+	return nil
 }
 
 // Salvage is one step of `bivane salvage`. A SalvageResult answers it.
@@ -862,7 +897,7 @@ var File_bivane_wire_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
-	" bivane/wire/v1/maintenance.proto\x12\x0ebivane.wire.v1\x1a\x19bivane/disk/v1/disk.proto\x1a\x1dbivane/wire/v1/location.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1cbivane/wire/v1/request.proto\"\xc1\x02\n" +
+	" bivane/wire/v1/maintenance.proto\x12\x0ebivane.wire.v1\x1a\x19bivane/disk/v1/disk.proto\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1cbivane/wire/v1/request.proto\"\xc1\x02\n" +
 	"\x0fMaintenanceCall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.bivane.wire.v1.RequestH\x00R\arequest\x12<\n" +
@@ -889,18 +924,22 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\x0fsite_admin_urls\x18\xd5\x02 \x03(\v2\x1d.bivane.wire.v1.SiteAdminUrlsR\rsiteAdminUrls\"7\n" +
 	"\rSiteAdminUrls\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04urls\x18\x02 \x03(\tR\x04urls\"T\n" +
+	"\x04urls\x18\x02 \x03(\tR\x04urls\"\x89\x01\n" +
 	"\n" +
 	"Inspection\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x16\n" +
-	"\x06revive\x18\x02 \x01(\bR\x06revive\"\xa9\x01\n" +
+	"\x06revive\x18\x02 \x01(\bR\x06revive\x123\n" +
+	"\x05order\x18\x88\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05order\"\x8f\x02\n" +
 	"\tDiagnosis\x127\n" +
 	"\tcondition\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ConditionR\tcondition\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bsurvivor\x18\x03 \x01(\tR\bsurvivor\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x04 \x03(\tR\tlostNodes\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xac\x02\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12D\n" +
+	"\x0eunsigned_order\x18\x88\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\runsignedOrder\x12\x1e\n" +
+	"\n" +
+	"cluster_id\x18\x89\x04 \x01(\x06R\tclusterId\"\xe1\x02\n" +
 	"\x06Revive\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -914,7 +953,8 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\alineage\x18\b \x03(\x06R\alineage\x126\n" +
-	"\x17min_document_generation\x18\t \x01(\x04R\x15minDocumentGeneration\"\x94\x01\n" +
+	"\x17min_document_generation\x18\t \x01(\x04R\x15minDocumentGeneration\x123\n" +
+	"\x05order\x18\x88\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05order\"\x94\x01\n" +
 	"\aSalvage\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -968,9 +1008,10 @@ var file_bivane_wire_v1_maintenance_proto_goTypes = []any{
 	(*Request)(nil),             // 10: bivane.wire.v1.Request
 	(*Response)(nil),            // 11: bivane.wire.v1.Response
 	(*Record)(nil),              // 12: bivane.wire.v1.Record
-	(*Node)(nil),                // 13: bivane.wire.v1.Node
-	(*KeyValue)(nil),            // 14: bivane.wire.v1.KeyValue
-	(*ReplicaState)(nil),        // 15: bivane.disk.v1.ReplicaState
+	(*ClusterEntry)(nil),        // 13: bivane.wire.v1.ClusterEntry
+	(*Node)(nil),                // 14: bivane.wire.v1.Node
+	(*KeyValue)(nil),            // 15: bivane.wire.v1.KeyValue
+	(*ReplicaState)(nil),        // 16: bivane.disk.v1.ReplicaState
 }
 var file_bivane_wire_v1_maintenance_proto_depIdxs = []int32{
 	10, // 0: bivane.wire.v1.MaintenanceCall.request:type_name -> bivane.wire.v1.Request
@@ -981,17 +1022,20 @@ var file_bivane_wire_v1_maintenance_proto_depIdxs = []int32{
 	8,  // 5: bivane.wire.v1.MaintenanceResult.salvage:type_name -> bivane.wire.v1.SalvageResult
 	3,  // 6: bivane.wire.v1.MaintenanceResult.site_admin_urls:type_name -> bivane.wire.v1.SiteAdminUrls
 	12, // 7: bivane.wire.v1.Inspection.record:type_name -> bivane.wire.v1.Record
-	0,  // 8: bivane.wire.v1.Diagnosis.condition:type_name -> bivane.wire.v1.Condition
-	13, // 9: bivane.wire.v1.Salvage.node:type_name -> bivane.wire.v1.Node
-	13, // 10: bivane.wire.v1.SalvageResult.nodes:type_name -> bivane.wire.v1.Node
-	9,  // 11: bivane.wire.v1.SalvageResult.replicas:type_name -> bivane.wire.v1.UnregisteredReplica
-	14, // 12: bivane.wire.v1.SalvageResult.values:type_name -> bivane.wire.v1.KeyValue
-	15, // 13: bivane.wire.v1.UnregisteredReplica.state:type_name -> bivane.disk.v1.ReplicaState
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 8: bivane.wire.v1.Inspection.order:type_name -> bivane.wire.v1.ClusterEntry
+	0,  // 9: bivane.wire.v1.Diagnosis.condition:type_name -> bivane.wire.v1.Condition
+	13, // 10: bivane.wire.v1.Diagnosis.unsigned_order:type_name -> bivane.wire.v1.ClusterEntry
+	13, // 11: bivane.wire.v1.Revive.order:type_name -> bivane.wire.v1.ClusterEntry
+	14, // 12: bivane.wire.v1.Salvage.node:type_name -> bivane.wire.v1.Node
+	14, // 13: bivane.wire.v1.SalvageResult.nodes:type_name -> bivane.wire.v1.Node
+	9,  // 14: bivane.wire.v1.SalvageResult.replicas:type_name -> bivane.wire.v1.UnregisteredReplica
+	15, // 15: bivane.wire.v1.SalvageResult.values:type_name -> bivane.wire.v1.KeyValue
+	16, // 16: bivane.wire.v1.UnregisteredReplica.state:type_name -> bivane.disk.v1.ReplicaState
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_maintenance_proto_init() }
@@ -1001,6 +1045,7 @@ func file_bivane_wire_v1_maintenance_proto_init() {
 	}
 	file_bivane_disk_v1_disk_proto_init()
 	file_bivane_wire_v1_location_proto_init()
+	file_bivane_wire_v1_membership_proto_init()
 	file_bivane_wire_v1_migration_proto_init()
 	file_bivane_wire_v1_request_proto_init()
 	file_bivane_wire_v1_maintenance_proto_msgTypes[0].OneofWrappers = []any{

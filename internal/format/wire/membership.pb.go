@@ -102,8 +102,10 @@ type ClusterEntry struct {
 	Value   []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// The entry is only ever sent together with all of the sender's lazy entries.
 	NeedsLazyEntries bool `protobuf:"varint,4,opt,name=needs_lazy_entries,json=needsLazyEntries,proto3" json:"needs_lazy_entries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Release 0.3.0 ignores it.
+	Signature     *Signature `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterEntry) Reset() {
@@ -164,6 +166,76 @@ func (x *ClusterEntry) GetNeedsLazyEntries() bool {
 	return false
 }
 
+func (x *ClusterEntry) GetSignature() *Signature {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Signature proves who has written a ClusterEntry.
+type Signature struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The certificate chain of a node, as concatenated DER. Empty for an operator, who signs with the key of an authority.
+	Certificates []byte `protobuf:"bytes,1,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	Value        []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// 0 unless an operator has endorsed an existing entry. It orders the copies of one (version, value).
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signature) Reset() {
+	*x = Signature{}
+	mi := &file_bivane_wire_v1_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signature) ProtoMessage() {}
+
+func (x *Signature) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signature.ProtoReflect.Descriptor instead.
+func (*Signature) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Signature) GetCertificates() []byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *Signature) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Signature) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // ClusterUpdate tells the receiver which entries it must have before it handles the sender's later messages.
 type ClusterUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +256,7 @@ type ClusterUpdate struct {
 
 func (x *ClusterUpdate) Reset() {
 	*x = ClusterUpdate{}
-	mi := &file_bivane_wire_v1_membership_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +268,7 @@ func (x *ClusterUpdate) String() string {
 func (*ClusterUpdate) ProtoMessage() {}
 
 func (x *ClusterUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_membership_proto_msgTypes[2]
+	mi := &file_bivane_wire_v1_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +281,7 @@ func (x *ClusterUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterUpdate.ProtoReflect.Descriptor instead.
 func (*ClusterUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_membership_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClusterUpdate) GetSequence() uint64 {
@@ -266,12 +338,17 @@ const file_bivane_wire_v1_membership_proto_rawDesc = "" +
 	"lost_sites\x18\x02 \x03(\tR\tlostSites\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x03 \x03(\tR\tlostNodes\x12!\n" +
-	"\fjoined_later\x18\x04 \x01(\bR\vjoinedLater\"~\n" +
+	"\fjoined_later\x18\x04 \x01(\bR\vjoinedLater\"\xb7\x01\n" +
 	"\fClusterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12,\n" +
-	"\x12needs_lazy_entries\x18\x04 \x01(\bR\x10needsLazyEntries\"\x86\x02\n" +
+	"\x12needs_lazy_entries\x18\x04 \x01(\bR\x10needsLazyEntries\x127\n" +
+	"\tsignature\x18\x05 \x01(\v2\x19.bivane.wire.v1.SignatureR\tsignature\"a\n" +
+	"\tSignature\x12\"\n" +
+	"\fcertificates\x18\x01 \x01(\fR\fcertificates\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\x86\x02\n" +
 	"\rClusterUpdate\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12(\n" +
 	"\rbase_sequence\x18\x02 \x01(\x04H\x00R\fbaseSequence\x88\x01\x01\x12\x1f\n" +
@@ -295,19 +372,21 @@ func file_bivane_wire_v1_membership_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_membership_proto_rawDescData
 }
 
-var file_bivane_wire_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_bivane_wire_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_bivane_wire_v1_membership_proto_goTypes = []any{
 	(*ClusterState)(nil),  // 0: bivane.wire.v1.ClusterState
 	(*ClusterEntry)(nil),  // 1: bivane.wire.v1.ClusterEntry
-	(*ClusterUpdate)(nil), // 2: bivane.wire.v1.ClusterUpdate
+	(*Signature)(nil),     // 2: bivane.wire.v1.Signature
+	(*ClusterUpdate)(nil), // 3: bivane.wire.v1.ClusterUpdate
 }
 var file_bivane_wire_v1_membership_proto_depIdxs = []int32{
-	1, // 0: bivane.wire.v1.ClusterUpdate.entries:type_name -> bivane.wire.v1.ClusterEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: bivane.wire.v1.ClusterEntry.signature:type_name -> bivane.wire.v1.Signature
+	1, // 1: bivane.wire.v1.ClusterUpdate.entries:type_name -> bivane.wire.v1.ClusterEntry
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_membership_proto_init() }
@@ -315,14 +394,14 @@ func file_bivane_wire_v1_membership_proto_init() {
 	if File_bivane_wire_v1_membership_proto != nil {
 		return
 	}
-	file_bivane_wire_v1_membership_proto_msgTypes[2].OneofWrappers = []any{}
+	file_bivane_wire_v1_membership_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_membership_proto_rawDesc), len(file_bivane_wire_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,7 +34,9 @@ type OperatorRequest struct {
 	// Adds a name to the removed ones. An Outcome answers it when that is durable.
 	Remove *Target `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
 	// The receiver probes its co-voters. An Outcome answers it, after any UnreachablePeers that results.
-	CheckLinks    bool `protobuf:"varint,5,opt,name=check_links,json=checkLinks,proto3" json:"check_links,omitempty"`
+	CheckLinks bool `protobuf:"varint,5,opt,name=check_links,json=checkLinks,proto3" json:"check_links,omitempty"`
+	// With draining or remove, in a finalized cluster: the entry that an operator has signed for the command.
+	Order         *ClusterEntry `protobuf:"bytes,520,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *OperatorRequest) GetCheckLinks() bool {
 		return x.CheckLinks
 	}
 	return false
+}
+
+func (x *OperatorRequest) GetOrder() *ClusterEntry {
+	if x != nil {
+		return x.Order
+	}
+	return nil
 }
 
 // StatusQuery asks for the status of the receiver.
@@ -1872,14 +1881,15 @@ var File_bivane_wire_v1_operations_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbivane/wire/v1/operations.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\"\xea\x01\n" +
+	"\x1fbivane/wire/v1/operations.proto\x12\x0ebivane.wire.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\"\x9f\x02\n" +
 	"\x0fOperatorRequest\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.bivane.wire.v1.StatusQueryR\x06status\x12\x1f\n" +
 	"\bdraining\x18\x02 \x01(\bH\x00R\bdraining\x88\x01\x01\x12#\n" +
 	"\rdrain_version\x18\x04 \x01(\x04R\fdrainVersion\x12.\n" +
 	"\x06remove\x18\x03 \x01(\v2\x16.bivane.wire.v1.TargetR\x06remove\x12\x1f\n" +
 	"\vcheck_links\x18\x05 \x01(\bR\n" +
-	"checkLinksB\v\n" +
+	"checkLinks\x123\n" +
+	"\x05order\x18\x88\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05orderB\v\n" +
 	"\t_draining\"\xa6\x02\n" +
 	"\vStatusQuery\x12\x1d\n" +
 	"\n" +
@@ -2091,35 +2101,37 @@ var file_bivane_wire_v1_operations_proto_goTypes = []any{
 	(*Finalization)(nil),       // 16: bivane.wire.v1.Finalization
 	(*SettingValue)(nil),       // 17: bivane.wire.v1.SettingValue
 	(*StopCheck)(nil),          // 18: bivane.wire.v1.StopCheck
-	(*Node)(nil),               // 19: bivane.wire.v1.Node
+	(*ClusterEntry)(nil),       // 19: bivane.wire.v1.ClusterEntry
+	(*Node)(nil),               // 20: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_operations_proto_depIdxs = []int32{
 	1,  // 0: bivane.wire.v1.OperatorRequest.status:type_name -> bivane.wire.v1.StatusQuery
 	7,  // 1: bivane.wire.v1.OperatorRequest.remove:type_name -> bivane.wire.v1.Target
-	2,  // 2: bivane.wire.v1.StatusQuery.audit:type_name -> bivane.wire.v1.AuditQuery
-	19, // 3: bivane.wire.v1.StatusQuery.relayed_nodes:type_name -> bivane.wire.v1.Node
-	3,  // 4: bivane.wire.v1.AuditQuery.replicas:type_name -> bivane.wire.v1.ShardReplica
-	4,  // 5: bivane.wire.v1.AuditQuery.stores:type_name -> bivane.wire.v1.StoreHistory
-	5,  // 6: bivane.wire.v1.AuditQuery.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
-	10, // 7: bivane.wire.v1.ClusterStatus.sites:type_name -> bivane.wire.v1.SiteSummary
-	11, // 8: bivane.wire.v1.ClusterStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
-	12, // 9: bivane.wire.v1.ClusterStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
-	9,  // 10: bivane.wire.v1.ClusterStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
-	17, // 11: bivane.wire.v1.ClusterStatus.setting_differences:type_name -> bivane.wire.v1.SettingValue
-	11, // 12: bivane.wire.v1.SiteStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
-	12, // 13: bivane.wire.v1.SiteStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
-	3,  // 14: bivane.wire.v1.SiteStatus.shard_replicas:type_name -> bivane.wire.v1.ShardReplica
-	4,  // 15: bivane.wire.v1.SiteStatus.stores:type_name -> bivane.wire.v1.StoreHistory
-	5,  // 16: bivane.wire.v1.SiteStatus.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
-	9,  // 17: bivane.wire.v1.SiteStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
-	6,  // 18: bivane.wire.v1.SiteStatus.audits:type_name -> bivane.wire.v1.ShardAudit
-	14, // 19: bivane.wire.v1.SiteStatus.stop_dependencies:type_name -> bivane.wire.v1.StopDependency
-	17, // 20: bivane.wire.v1.SiteStatus.settings:type_name -> bivane.wire.v1.SettingValue
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 2: bivane.wire.v1.OperatorRequest.order:type_name -> bivane.wire.v1.ClusterEntry
+	2,  // 3: bivane.wire.v1.StatusQuery.audit:type_name -> bivane.wire.v1.AuditQuery
+	20, // 4: bivane.wire.v1.StatusQuery.relayed_nodes:type_name -> bivane.wire.v1.Node
+	3,  // 5: bivane.wire.v1.AuditQuery.replicas:type_name -> bivane.wire.v1.ShardReplica
+	4,  // 6: bivane.wire.v1.AuditQuery.stores:type_name -> bivane.wire.v1.StoreHistory
+	5,  // 7: bivane.wire.v1.AuditQuery.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
+	10, // 8: bivane.wire.v1.ClusterStatus.sites:type_name -> bivane.wire.v1.SiteSummary
+	11, // 9: bivane.wire.v1.ClusterStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
+	12, // 10: bivane.wire.v1.ClusterStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
+	9,  // 11: bivane.wire.v1.ClusterStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
+	17, // 12: bivane.wire.v1.ClusterStatus.setting_differences:type_name -> bivane.wire.v1.SettingValue
+	11, // 13: bivane.wire.v1.SiteStatus.nodes:type_name -> bivane.wire.v1.NodeStatus
+	12, // 14: bivane.wire.v1.SiteStatus.recent_moves:type_name -> bivane.wire.v1.OwnerChange
+	3,  // 15: bivane.wire.v1.SiteStatus.shard_replicas:type_name -> bivane.wire.v1.ShardReplica
+	4,  // 16: bivane.wire.v1.SiteStatus.stores:type_name -> bivane.wire.v1.StoreHistory
+	5,  // 17: bivane.wire.v1.SiteStatus.quarantined:type_name -> bivane.wire.v1.QuarantinedReplica
+	9,  // 18: bivane.wire.v1.SiteStatus.unavailable:type_name -> bivane.wire.v1.UnavailableSplit
+	6,  // 19: bivane.wire.v1.SiteStatus.audits:type_name -> bivane.wire.v1.ShardAudit
+	14, // 20: bivane.wire.v1.SiteStatus.stop_dependencies:type_name -> bivane.wire.v1.StopDependency
+	17, // 21: bivane.wire.v1.SiteStatus.settings:type_name -> bivane.wire.v1.SettingValue
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_operations_proto_init() }
@@ -2128,6 +2140,7 @@ func file_bivane_wire_v1_operations_proto_init() {
 		return
 	}
 	file_bivane_wire_v1_location_proto_init()
+	file_bivane_wire_v1_membership_proto_init()
 	file_bivane_wire_v1_operations_proto_msgTypes[0].OneofWrappers = []any{}
 	file_bivane_wire_v1_operations_proto_msgTypes[1].OneofWrappers = []any{}
 	file_bivane_wire_v1_operations_proto_msgTypes[9].OneofWrappers = []any{}

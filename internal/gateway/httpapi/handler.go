@@ -46,6 +46,8 @@ type endpoint struct {
 	// parameters are those that serve reads. Every endpoint also takes history_id.
 	parameters []string
 	hasBody    bool
+	// auditedAction, unless it is empty, names the request in the log.
+	auditedAction string
 	// isForPrefix makes the target a prefix, and not a document.
 	isForPrefix bool
 }
@@ -62,7 +64,7 @@ var (
 		permission: auth.Snapshot, serve: (*call).writeSnapshot, parameters: []string{"seq", "fence_count", "is_retry", "snapshot_index"}, hasBody: true,
 	}
 	moveEndpoint = endpoint{
-		permission: auth.Admin, serve: (*call).moveDocument, parameters: []string{"site", "fence_count", "is_retry"},
+		permission: auth.Admin, auditedAction: "move", serve: (*call).moveDocument, parameters: []string{"site", "fence_count", "is_retry"},
 	}
 )
 
@@ -72,7 +74,7 @@ var endpoints = map[string]map[string]endpoint{
 		http.MethodPut:    {permission: auth.Write, serve: (*call).createOrCopy, parameters: []string{"copy_from", "at_seq", "residency"}},
 		http.MethodGet:    readEndpoint,
 		http.MethodHead:   readEndpoint,
-		http.MethodDelete: {permission: auth.Admin, serve: (*call).deleteDocument},
+		http.MethodDelete: {permission: auth.Admin, auditedAction: "delete", serve: (*call).deleteDocument},
 	},
 	"/edits":    {http.MethodPost: appendEndpoint},
 	"/snapshot": {http.MethodPut: snapshotEndpoint},
@@ -153,6 +155,9 @@ func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 	}
 	c.target.Subject, c.target.IsBot, c.target.MayAppend = grant.Subject(), grant.IsBot(), grant.Allows(c.target.DocumentID, auth.Write)
 	c.target.Tenant, c.grant = grant.Tenant(), grant
+	if selected.auditedAction != "" {
+		c.config.Verifier.LogAction(selected.auditedAction, grant, c.target.DocumentID)
+	}
 	defer c.watchRevocation(grant, auth.Scope{ID: c.target.DocumentID, IsPrefix: selected.isForPrefix})()
 	if failure = c.parseInput(selected); failure != nil {
 		return failure

@@ -28,6 +28,8 @@ func (c *Cluster) getCertificatePath(name string) string {
 // writeCredentials issues new certificates on each launch, so they never expire.
 func (c *Cluster) writeCredentials() error {
 	directory, secret := c.getCertificatePath(""), c.config.Secret
+	// The stored cluster state has the signatures of the previous launch's authority.
+	authorityKey, keyErr := auth.LoadPrivateKey(c.getCertificatePath("ca.key"))
 	if err := os.RemoveAll(directory); err != nil {
 		return err
 	}
@@ -42,7 +44,10 @@ func (c *Cluster) writeCredentials() error {
 			return err
 		}
 	}
-	if err := pki.CreateAuthorityWithKey(directory, deriveKey(secret, "authority")); err != nil {
+	if keyErr != nil || c.config.Secret != "" {
+		authorityKey = deriveKey(secret, "authority")
+	}
+	if err := pki.CreateAuthorityWithKey(directory, authorityKey); err != nil {
 		return err
 	}
 	for _, node := range c.listLocalNodes() {

@@ -4,6 +4,7 @@ package nodeplatform
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/node"
 	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/node/config"
+	"github.com/bivane/fabric/internal/security/pki"
 )
 
 // Load is a node.PlatformLoader. Without emulation_file and a baseline placement, it returns the system's platform.
@@ -30,6 +32,9 @@ func Load(settings *config.Config, self *wire.Node) (node.Platform, error) {
 	ownership, err := openOwnershipLog(emulator.EventDirectory, self)
 	if err != nil {
 		return platform, err
+	}
+	if platform.Authority, err = pki.LoadAuthority(filepath.Dir(settings.CAFile)); err != nil {
+		return platform, fmt.Errorf("an emulated node signs the commands of its operator: %w", err)
 	}
 	// Many emulated nodes share a machine.
 	runtime.GOMAXPROCS(emulator.Processors)

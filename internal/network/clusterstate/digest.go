@@ -22,7 +22,12 @@ type digest struct{ high, low uint64 }
 func hashEntry(entry *wire.ClusterEntry) digest {
 	data := binary.AppendUvarint(make([]byte, 0, 128), entry.Version)
 	data = binary.AppendUvarint(data, uint64(len(entry.Key)))
-	sum := sha256.Sum256(append(append(data, entry.Key...), entry.Value...))
+	data = append(append(data, entry.Key...), entry.Value...)
+	// Release 0.3.0 hashes no more, and never sees an endorsement.
+	if revision := entry.Signature.GetRevision(); revision > 0 {
+		data = binary.BigEndian.AppendUint64(data, revision)
+	}
+	sum := sha256.Sum256(data)
 	return digest{binary.BigEndian.Uint64(sum[:]), binary.BigEndian.Uint64(sum[8:])}
 }
 
@@ -47,7 +52,7 @@ func (t *Table) coversDigest(remoteDigest digest, entries []*wire.ClusterEntry) 
 	for _, entry := range entries {
 		if r := t.rowsByKey[entry.Key]; r == nil {
 			difference = difference.xor(hashEntry(entry))
-		} else if CompareEntries(entry, r.entry) != 0 {
+		} else if isNewer(entry, r.entry) || isNewer(r.entry, entry) {
 			difference = difference.xor(hashEntry(entry)).xor(r.hash)
 		}
 	}

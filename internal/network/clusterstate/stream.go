@@ -88,25 +88,31 @@ func (s *Stream) selectEntries() (baseSequence *uint64, entries []*wire.ClusterE
 	}
 }
 
-// HandleUpdate merges the update of an incoming frame, which may be nil, and notes its request.
-func (s *Stream) HandleUpdate(update *wire.ClusterUpdate) {
+// HandleUpdate merges the update of an incoming frame, which may be nil, and notes its request. After an
+// error of the table's guard, the peer's messages must not be handled.
+func (s *Stream) HandleUpdate(update *wire.ClusterUpdate) error {
 	t := s.table
 	if len(update.GetBucketDigests()) > 0 {
 		s.remoteBuckets = update.BucketDigests
 	}
 	if update.GetSequence() <= s.mergedSequence {
-		return
+		return nil
 	}
 	s.announcedSequence = max(s.announcedSequence, update.Sequence)
 	remoteDigest := digest{update.DigestHigh, update.DigestLow}
 	isContiguous := update.BaseSequence != nil && *update.BaseSequence <= s.mergedSequence
 	// Merging a part would show an entry, such as a removal, without the older ones that it depends on.
 	if !isContiguous && (remoteDigest == digest{} || !t.coversDigest(remoteDigest, update.Entries)) {
-		return
+		return nil
+	}
+	admitted, err := t.admitEntries(update.Entries)
+	if err != nil {
+		return err
 	}
 	s.mergedSequence = update.Sequence
-	t.mergeFrom(s, update.Entries)
+	t.mergeFrom(s, admitted)
 	if t.digest == remoteDigest {
 		s.sharedSequence = t.sequence
 	}
+	return nil
 }

@@ -67,7 +67,7 @@ func (e *endpoint) deliverFrame(t *testing.T) {
 	sent, receiver := e.inFlight[0], e.other
 	e.inFlight = e.inFlight[1:]
 	receiver.receivedNumber, receiver.acknowledgedNumber = sent.frame.Number, sent.frame.Acknowledged
-	receiver.HandleUpdate(sent.frame.ClusterUpdate.CloneVT())
+	_ = receiver.HandleUpdate(sent.frame.ClusterUpdate.CloneVT()) // The table has no guard.
 	for _, entry := range sent.senderEntries {
 		if !receiver.IsBehind() && clusterstate.CompareEntries(receiver.table.GetEntry(entry.Key), entry) < 0 {
 			t.Fatalf("the receiver lacks entry %v", entry)

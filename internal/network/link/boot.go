@@ -132,6 +132,8 @@ func (t *bootTracker) admitBoot(c *connection, frame *wire.Frame) bool {
 		p.Probe()
 		return false
 	default:
+		// TLS has authenticated the node. Only those to which this one forwards the entry check its signature.
+		offered.Signature = hello.BootSignature
 		m.state.MergeEntries(offered)
 	}
 	t.id = hello.BootId

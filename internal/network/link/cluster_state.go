@@ -7,6 +7,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/clusterstate"
+	"github.com/bivane/fabric/internal/network/signing"
 )
 
 // maxHeldFrames bounds the frames that wait, normally for one round trip, for entries of the cluster state.
@@ -25,6 +26,9 @@ type stateExchange struct {
 
 // State returns the node's copy of the cluster state, which links synchronize with their peers.
 func (m *Manager) State() *clusterstate.Table { return m.state }
+
+// Guard returns the guard of State.
+func (m *Manager) Guard() *signing.Guard { return m.guard }
 
 // LazyState returns the entries that change too often to precede every message. They spread within seconds.
 func (m *Manager) LazyState() *clusterstate.Table { return m.lazyState }
@@ -70,6 +74,9 @@ func (c *connection) attachState(frame *wire.Frame) {
 func (m *Manager) handleStateChange(changed []*wire.ClusterEntry) {
 	for _, entry := range changed {
 		m.localBoot.applyEntry(entry)
+		if strings.HasPrefix(entry.Key, signing.RevocationPrefix) {
+			m.local.deferCallback(m.validator.recheckPeers)
+		}
 		name, isBoot := strings.CutPrefix(entry.Key, bootKeyPrefix)
 		if p := m.peersByName[name]; isBoot && p != nil && !p.IsSelf() {
 			p.boot.applyEntry(entry)

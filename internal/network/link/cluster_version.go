@@ -1,30 +1,26 @@
 package link
 
 import (
-	"fmt"
-
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/signing"
 )
 
 // The cluster version is an entry of the cluster state, whose delivery is causal. A node therefore opens its gate before
 // it handles any message from a node that has opened its own. From then on it refuses the nodes that lack the version,
 // so those never receive a message that they would misread.
 
-// formatVersionKey names the cluster, because a node may attempt to create one and then join another that has older nodes.
-func formatVersionKey(clusterID uint64) string { return fmt.Sprintf("version/%016x", clusterID) }
-
 // RaiseClusterVersion gives the cluster with clusterID the newest version that this node supports. It cannot be undone.
 func (m *Manager) RaiseClusterVersion(clusterID uint64) {
 	if maxVersion := m.env.GetMaxClusterVersion(); maxVersion > version.MinCluster {
-		m.state.MergeEntries(&wire.ClusterEntry{Key: formatVersionKey(clusterID), Version: uint64(maxVersion)})
+		m.state.MergeEntries(&wire.ClusterEntry{Key: signing.FormatVersionKey(clusterID), Version: uint64(maxVersion)})
 	}
 }
 
 // applyClusterVersion follows each change of the cluster state or of the cluster ID.
 func (m *Manager) applyClusterVersion() {
 	if m.env.ClusterVersion.IsFinalized() || m.env.GetMaxClusterVersion() < version.MaxCluster ||
-		m.state.GetEntry(formatVersionKey(m.clusterID)) == nil {
+		m.state.GetEntry(signing.FormatVersionKey(m.clusterID)) == nil {
 		return
 	}
 	// This precedes the commit of the turn, so no disk has the entry or its consequences in the older format.

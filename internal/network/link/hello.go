@@ -19,6 +19,9 @@ func (c *connection) buildHello() *wire.Hello {
 		DomainPredatesUpgrade: m.joiner.HasUpgradedDomain(), Stopping: m.self.boot.isStopping, DiskPressure: uint32(m.self.diskPressure),
 		MinClusterVersion: uint32(version.MinCluster), MaxClusterVersion: uint32(m.env.GetMaxClusterVersion()),
 	}
+	if c.sent.acknowledgedNumber == 0 {
+		hello.BootSignature = m.localBoot.bootEntry.Signature
+	}
 	if p := c.peer; p != nil {
 		hello.ReceiverName = p.node.Name
 		hello.ReceiverIsMember = m.joiner.IsMemberSite(p.node.Site)

@@ -8,6 +8,7 @@ import (
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/clusterstate"
+	"github.com/bivane/fabric/internal/network/signing"
 )
 
 // takeoverDelay is how long the process that superseded this one must be unreachable before this one
@@ -85,18 +86,16 @@ func (b *localBoot) applyEntry(entry *wire.ClusterEntry) {
 }
 
 // handleExclusion takes a refusal from a node of this node's own cluster.
-func (b *localBoot) handleExclusion(state *clusterstate.Table, exclusion *ExclusionError) {
+func (b *localBoot) handleExclusion(state *clusterstate.Table, guard *signing.Guard, exclusion *ExclusionError) {
 	entry := exclusion.Entry
 	if entry.Key != b.bootEntry.Key {
-		// An older entry shows that the peer is out of date. A newer one is not merged, because it has
-		// arrived without those that precede it.
-		if clusterstate.CompareEntries(entry, state.GetEntry(entry.Key)) >= 0 {
+		// The entry is not merged, because it has arrived without those that precede it.
+		if guard.ConfirmsExclusion(entry) {
 			b.exclusion, b.excludedAt = exclusion, b.env.Clock.Now()
 		}
 		return
 	}
-	state.MergeEntries(entry)
-	if b.phase != bootSuperseded {
+	if state.MergeReceived(entry) != nil || b.phase != bootSuperseded {
 		return
 	}
 	b.exclusion = exclusion

@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/clusterstate"
 	"github.com/bivane/fabric/internal/network/reachability"
+	"github.com/bivane/fabric/internal/network/signing"
 )
 
 // Handler receives the events of all links.
@@ -44,6 +45,7 @@ type Manager struct {
 	joiner    Joiner
 
 	state, lazyState *clusterstate.Table
+	guard            *signing.Guard
 	stateSubscribers []func([]*wire.ClusterEntry)
 	revocations      *clusterstate.Table
 	// OnRevocations receives the entries that each merge into Revocations has changed.
@@ -90,11 +92,12 @@ func NewManager(env *host.Environment, handler Handler) *Manager {
 	m.tracker = reachability.NewTracker(env, func(node *wire.Node) *reachability.Monitor { return m.GetPeer(node).monitor })
 	m.uplink.initialize(m)
 	m.state = clusterstate.Load(env, disk.TableClusterEntry, m.handleStateChange)
+	m.guard = signing.NewGuard(env, m.state, m.ClusterID)
 	m.lazyState = clusterstate.Load(env, disk.TableLazyEntry, func([]*wire.ClusterEntry) {})
 	m.OnRevocations = func([]*wire.ClusterEntry) {}
 	m.revocations = clusterstate.Load(env, disk.TableRevocation, func(changed []*wire.ClusterEntry) { m.OnRevocations(changed) })
 	// The stored entry of this node's own name is its disk's start counter.
-	m.localBoot = localBoot{env: env, bootEntry: newBootEntry(env.Self, m.getBootEntry(env.Self.Name).GetVersion()+1, env.BootID)}
+	m.localBoot = localBoot{env: env, bootEntry: m.guard.SignEntry(newBootEntry(env.Self, m.getBootEntry(env.Self.Name).GetVersion()+1, env.BootID))}
 	m.state.MergeEntries(m.localBoot.bootEntry)
 	m.self = m.GetPeer(env.Self)
 	m.self.boot.id = env.BootID

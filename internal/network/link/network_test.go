@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
@@ -119,6 +120,7 @@ func (n *network) startProcess(name, address string, image *memory.Store) *proce
 		Self:      &wire.Node{Name: name, Site: name, FailureDomain: name, Address: address},
 		BootID:    n.random.Uint64() | 1, Clock: clock, Random: n.random, Network: p,
 		Disk: host.NewDisk(p.store, clock), Logger: slog.New(slog.NewTextHandler(&p.log, nil)),
+		Signer: world.Signer{Self: &wire.Node{Name: name, Site: name}},
 		Restart: func() {
 			p.crash()
 			n.onRestart(p.startCopyAt(address))

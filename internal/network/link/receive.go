@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -117,9 +118,11 @@ func (c *connection) receiveFrame(frame *wire.Frame) {
 	if !c.isEstablished() {
 		return
 	}
-	c.state.lazyStream.HandleUpdate(frame.LazyUpdate)
-	c.state.revocationStream.HandleUpdate(frame.RevocationUpdate)
-	c.state.stream.HandleUpdate(frame.ClusterUpdate)
+	if err := cmp.Or(c.state.lazyStream.HandleUpdate(frame.LazyUpdate), c.state.revocationStream.HandleUpdate(frame.RevocationUpdate),
+		c.state.stream.HandleUpdate(frame.ClusterUpdate)); err != nil {
+		c.refuseConnection(err)
+		return
+	}
 	if hasNewHello && !c.isClosed() {
 		c.handleHello(frame)
 	}

@@ -21,6 +21,8 @@ const (
 	// In each sweepInterval, the rate rises by idleIncrease and the peak of the deliveries falls by peakDecay.
 	idleIncrease = 0.05
 	peakDecay    = 0.3
+	// No decrease goes below minDeliveryFraction of that peak. With a half, distant references left 30% of the uplink unused.
+	minDeliveryFraction = 0.55
 	// minDeliveryPeriod is long enough to even out acknowledgements that arrive together.
 	minDeliveryPeriod = 100 * time.Millisecond
 )
@@ -80,7 +82,7 @@ func (r *uplinkRate) decreaseRate(now, queueingDelay time.Duration) {
 	rate := min(r.bytesPerSecond, max(2*r.peakDeliveryRate, assumedUplinkRate))
 	rate *= max(0.5, 1-float64(queueingDelay)/float64(r.getDrainDuration()))
 	// A delay that has another cause must not take the rate far below what the uplink has just delivered.
-	r.bytesPerSecond = min(r.bytesPerSecond, max(rate, r.peakDeliveryRate/2, minUplinkRate))
+	r.bytesPerSecond = min(r.bytesPerSecond, max(rate, minDeliveryFraction*r.peakDeliveryRate, minUplinkRate))
 }
 
 func (r *uplinkRate) hasPauseFailed(now time.Duration) bool {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/signing"
 )
 
 // peerValidator decides which nodes may have a connection to this one. bootTracker then decides which of their processes.
@@ -49,7 +50,7 @@ func (v *peerValidator) checkHello(c *connection, hello *wire.Hello) error {
 	if err := v.checkVersionRange(c, hello); err != nil {
 		return err
 	}
-	if err := v.checkSite(hello.Node); err != nil {
+	if err := cmp.Or(v.checkSite(hello.Node), v.checkCertificate(c)); err != nil {
 		return err
 	}
 	if hello.DomainPredatesUpgrade {
@@ -91,8 +92,17 @@ func (v *peerValidator) checkVersionRange(c *connection, hello *wire.Hello) erro
 func (v *peerValidator) checkClusterVersion(c *connection) error {
 	m := v.manager
 	if current := m.env.ClusterVersion.GetCluster(); c.remote.maxClusterVersion < current {
-		return &ExclusionError{Entry: m.state.GetEntry(formatVersionKey(m.clusterID)), Reason: fmt.Sprintf(
+		return &ExclusionError{Entry: m.state.GetEntry(signing.FormatVersionKey(m.clusterID)), Reason: fmt.Sprintf(
 			"the cluster has version %d, but the build of node %q supports at most %d: upgrade that node", current, c.remote.handshake.Node, c.remote.maxClusterVersion)}
+	}
+	return nil
+}
+
+// checkCertificate refuses a certificate that an operator has revoked.
+func (v *peerValidator) checkCertificate(c *connection) error {
+	handshake := &c.remote.handshake
+	if entry := v.manager.state.GetEntry(signing.RevocationPrefix + handshake.Node); signing.IsRevoked(handshake.Certificate, entry) {
+		return &ExclusionError{Entry: entry, Reason: fmt.Sprintf("the certificate of node %q was revoked", handshake.Node)}
 	}
 	return nil
 }
@@ -120,7 +130,7 @@ func (v *peerValidator) recheckPeers() {
 		for _, c := range slices.Clone(p.connections.all) {
 			if refusal != nil {
 				c.refuseConnection(refusal)
-			} else if err := v.checkClusterVersion(c); err != nil && c.isEstablished() {
+			} else if err := cmp.Or(v.checkClusterVersion(c), v.checkCertificate(c)); err != nil && c.isEstablished() {
 				c.refuseConnection(err)
 			}
 		}

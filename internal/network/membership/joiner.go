@@ -106,7 +106,7 @@ func (j *joiner) HasUpgradedDomain() bool {
 
 // HandleUpgradedDomain implements link.Joiner.
 func (j *joiner) HandleUpgradedDomain(node *wire.Node) {
-	if m := j.membership; m.removals.checkNode(node) == nil {
+	if m := j.membership; m.removals.checkNode(m.state, node) == nil {
 		m.domains.registerSite(node.Site, node.FailureDomain, versionUpgradedNode)
 	}
 }

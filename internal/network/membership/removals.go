@@ -8,10 +8,11 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/clusterstate"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/signing"
 )
 
 const (
-	removalKeyPrefix     = "removed-"
+	removalKeyPrefix     = signing.RemovalPrefix
 	removedSiteKeyPrefix = removalKeyPrefix + "site/"
 	removedNodeKeyPrefix = removalKeyPrefix + "node/"
 )
@@ -19,7 +20,12 @@ const (
 // DeclareLost permanently removes a node, or the whole site if node is empty. The name can never be
 // used again. The removal takes effect, and done runs, when it is durable on this node.
 func (m *Membership) DeclareLost(site, node string, done func()) {
-	m.state.MergeAfterSync(NewRemovalEntry(site, node))
+	m.MergeRemoval(NewRemovalEntry(site, node), done)
+}
+
+// MergeRemoval is DeclareLost for a result of NewRemovalEntry, which an operator has signed if the cluster is finalized.
+func (m *Membership) MergeRemoval(entry *wire.ClusterEntry, done func()) {
+	m.state.MergeAfterSync(entry)
 	m.env.Disk.AfterSync(func() {
 		m.removals = listRemovals(m.state)
 		if done != nil {
@@ -37,10 +43,7 @@ type removals struct{ sites, nodes []string }
 // NewRemovalEntry returns the removal of a node, or of the whole site if node is empty. It
 // travels with the indexes of the home shards, which the removed node can no longer report.
 func NewRemovalEntry(site, node string) *wire.ClusterEntry {
-	if node == "" {
-		return &wire.ClusterEntry{Key: removedSiteKeyPrefix + site, NeedsLazyEntries: true}
-	}
-	return &wire.ClusterEntry{Key: removedNodeKeyPrefix + node, NeedsLazyEntries: true}
+	return &wire.ClusterEntry{Key: removalKeyPrefix + signing.FormatTarget(site, node), NeedsLazyEntries: true}
 }
 
 func listRemovals(state *clusterstate.Table) (r removals) {
@@ -65,11 +68,11 @@ func (r removals) findEntry(node *wire.Node) *wire.ClusterEntry {
 	return nil
 }
 
-func (r removals) checkNode(node *wire.Node) error {
+func (r removals) checkNode(state *clusterstate.Table, node *wire.Node) error {
 	entry := r.findEntry(node)
 	if entry == nil {
 		return nil
 	}
-	return &link.ExclusionError{Entry: entry, Reason: fmt.Sprintf(
+	return &link.ExclusionError{Entry: state.GetEntry(entry.Key), Reason: fmt.Sprintf(
 		"node %q of site %q was removed from the cluster, and a removed name cannot be used again", node.Name, node.Site)}
 }

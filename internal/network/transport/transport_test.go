@@ -153,7 +153,8 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 		a.Send(id, &wire.Frame{Ping: true})
 		a.runEvent()
 		b.runEvent()
-		require.Equal(t, host.Handshake{Site: "site", Node: "a", StartedAt: time.Second}, b.handshake)
+		require.NotZero(t, b.handshake.Certificate)
+		require.Equal(t, host.Handshake{Site: "site", Node: "a", Certificate: b.handshake.Certificate, StartedAt: time.Second}, b.handshake)
 		b.runEvent()
 		require.True(t, b.frame.Ping)
 

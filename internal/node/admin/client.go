@@ -13,7 +13,8 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 )
 
-const maxProblemBytes = 64 << 10
+// MaxCommandBytes bounds a command and its refusal, which may hold the whole cluster state.
+const MaxCommandBytes = 16 << 20
 
 // Client calls the admin port of one node.
 type Client struct {
@@ -29,6 +30,7 @@ type Error struct {
 	Status int    `json:"status"`
 	Code   string `json:"code"`
 	Detail string `json:"detail"`
+	SignatureRequest
 }
 
 func (e *Error) Error() string {
@@ -57,7 +59,7 @@ func (c Client) Call(ctx context.Context, method, path string, body, result any)
 
 func readRefusal(response *http.Response) *Error {
 	refusal := &Error{Status: response.StatusCode}
-	if body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes)); len(body) > 0 && json.Unmarshal(body, refusal) != nil {
+	if body, _ := io.ReadAll(io.LimitReader(response.Body, MaxCommandBytes)); len(body) > 0 && json.Unmarshal(body, refusal) != nil {
 		refusal.Detail = fmt.Sprintf("%.200q", bytes.TrimSpace(body))
 	}
 	if refusal.Code == protocol.CodeUnknownEndpoint {

@@ -9,8 +9,10 @@ const (
 	PathRemove    = "/v1/remove"
 	// PathSafeToStop answers with a wire.StopCheck.
 	PathSafeToStop = "/v1/safe-to-stop"
-	// PathFinalize takes no body, and answers with a wire.Finalization.
-	PathFinalize = "/v1/upgrade/finalize"
+	// PathFinalize answers with a wire.Finalization. Its body, like that of PathEndorse, is empty or an Approval.
+	PathFinalize           = "/v1/upgrade/finalize"
+	PathEndorse            = "/v1/certificates/endorse"
+	PathRevokeCertificates = "/v1/certificates/revoke"
 )
 
 // Target names either a site or a node.
@@ -21,6 +23,7 @@ type Target struct {
 
 // DrainRequest is the body of PathDrain.
 type DrainRequest struct {
+	Approval
 	Target
 	// Cancel clears the draining flag.
 	Cancel bool `json:"cancel"`
@@ -28,7 +31,18 @@ type DrainRequest struct {
 
 // RemoveRequest is the body of PathRemove.
 type RemoveRequest struct {
+	Approval
 	Target
 	// Mode is an operations.RemovalMode.
 	Mode string `json:"mode"`
+}
+
+// RevokeRequest is the body of PathRevokeCertificates.
+type RevokeRequest struct {
+	Approval
+	Node string `json:"node"`
+	// KeptCertificate is empty or a result of signing.EncodeKeptCertificate.
+	KeptCertificate []byte `json:"kept_certificate,omitempty"`
+	// Force accepts a name that has never started.
+	Force bool `json:"force,omitempty"`
 }

@@ -1,12 +1,11 @@
 // Package adminapi serves the fabric-wide endpoints of the admin port: status, document search,
-// draining, removal and the end of an upgrade. The caller authenticates the requests.
+// draining, removal, the revocation of certificates and the end of an upgrade. The caller authenticates the requests.
 package adminapi
 
 import (
 	"cmp"
-	"encoding/json"
+	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/bivane/fabric/client/protocol"
-	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
@@ -27,7 +25,7 @@ import (
 )
 
 const (
-	maxBodyBytes = 1 << 10
+	maxNameBytes = 1 << 10
 	// maxActiveRequests bounds the unfinished requests, because each may query every node.
 	maxActiveRequests = 32
 )
@@ -45,19 +43,22 @@ type result struct {
 type server struct {
 	loop      *eventloop.Loop
 	getFabric func() *fabric.Fabric
+	logger    *slog.Logger
 	slots     chan struct{}
 }
 
 // Register adds the endpoints to mux. The caller passes them no request until loop runs.
-func Register(mux *http.ServeMux, loop *eventloop.Loop, getFabric func() *fabric.Fabric) {
-	s := &server{loop: loop, getFabric: getFabric, slots: make(chan struct{}, maxActiveRequests)}
+func Register(mux *http.ServeMux, loop *eventloop.Loop, getFabric func() *fabric.Fabric, logger *slog.Logger) {
+	s := &server{loop: loop, getFabric: getFabric, logger: logger, slots: make(chan struct{}, maxActiveRequests)}
 	mux.Handle("GET "+admin.PathStatus, gzhttp.GzipHandler(s.newHandler(parseStatus, "site", "fresh")))
 	mux.Handle("GET "+admin.PathDocuments, s.newHandler(parseSearch, "prefix"))
 	mux.Handle("GET "+admin.PathLocation, s.newHandler(parseLocate, "id"))
 	mux.Handle("GET "+admin.PathSafeToStop, s.newHandler(parseStopCheck, "nodes", "sites", "failure_domains"))
-	mux.Handle("POST "+admin.PathDrain, s.newHandler(parseDrain))
-	mux.Handle("POST "+admin.PathRemove, s.newHandler(parseRemove))
-	mux.Handle("POST "+admin.PathFinalize, s.newHandler(parseFinalize))
+	mux.Handle("POST "+admin.PathDrain, s.newCommandHandler(parseDrain))
+	mux.Handle("POST "+admin.PathRemove, s.newCommandHandler(parseRemove))
+	mux.Handle("POST "+admin.PathFinalize, s.newCommandHandler(parseFinalize))
+	mux.Handle("POST "+admin.PathEndorse, s.newCommandHandler(parseEndorse))
+	mux.Handle("POST "+admin.PathRevokeCertificates, s.newCommandHandler(parseRevoke))
 }
 
 func (s *server) newHandler(parse func(*http.Request) (task, *protocol.Error), parameters ...string) http.Handler {
@@ -68,19 +69,23 @@ func (s *server) newHandler(parse func(*http.Request) (task, *protocol.Error), p
 		if failure == nil {
 			message, failure = s.runTask(r, run)
 		}
-		if failure != nil {
-			problem.Write(w, failure)
-			return
-		}
-		encoded, err := jsonOptions.Marshal(message)
-		if err != nil {
-			problem.Write(w, protocol.NewError(protocol.CodeUnavailable, "encode the reply: %v", err))
-			return
-		}
-		w.Header().Set("Content-Type", "application/json")
-		w.Header().Set("Cache-Control", "no-store")
-		_, _ = w.Write(encoded)
+		writeReply(w, message, failure)
 	})
+}
+
+func writeReply(w http.ResponseWriter, message proto.Message, failure *protocol.Error) {
+	if failure != nil {
+		problem.Write(w, failure)
+		return
+	}
+	encoded, err := jsonOptions.Marshal(message)
+	if err != nil {
+		problem.Write(w, protocol.NewError(protocol.CodeUnavailable, "encode the reply: %v", err))
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_, _ = w.Write(encoded)
 }
 
 func (s *server) runTask(r *http.Request, run task) (proto.Message, *protocol.Error) {
@@ -158,47 +163,4 @@ func parseLocate(r *http.Request) (task, *protocol.Error) {
 			}
 		})
 	}, protocol.ValidateDocumentID(documentID)
-}
-
-func parseDrain(r *http.Request) (task, *protocol.Error) {
-	var request admin.DrainRequest
-	target, failure := decodeCommand(r, &request, &request.Target)
-	return func(f *fabric.Fabric, reply func(proto.Message, *protocol.Error)) {
-		f.Operations().SetDraining(target, !request.Cancel, func(resolved *wire.Target, err error) { reply(resolved, toRefusal(err)) })
-	}, failure
-}
-
-func parseRemove(r *http.Request) (task, *protocol.Error) {
-	request := admin.RemoveRequest{Mode: string(operations.RemoveDrained)}
-	target, failure := decodeCommand(r, &request, &request.Target)
-	mode, modes := operations.RemovalMode(request.Mode), []operations.RemovalMode{
-		operations.RemoveDrained, operations.RemoveLost, operations.RemoveForced,
-	}
-	if failure == nil && !slices.Contains(modes, mode) {
-		failure = protocol.NewError(protocol.CodeInvalidRequest, "mode is %q, expected one of %q", mode, modes)
-	}
-	return func(f *fabric.Fabric, reply func(proto.Message, *protocol.Error)) {
-		f.Operations().Remove(target, mode, func(err error) { reply(target, toRefusal(err)) })
-	}, failure
-}
-
-func parseFinalize(*http.Request) (task, *protocol.Error) {
-	return func(f *fabric.Fabric, reply func(proto.Message, *protocol.Error)) {
-		f.Operations().FinalizeUpgrade(func(err error) {
-			reply(&wire.Finalization{ClusterVersion: uint32(version.MaxCluster)}, toRefusal(err))
-		})
-	}, nil
-}
-
-// decodeCommand decodes the body into request, of which target is a field.
-func decodeCommand(r *http.Request, request any, target *admin.Target) (*wire.Target, *protocol.Error) {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBodyBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(request); err != nil {
-		return nil, protocol.NewError(protocol.CodeInvalidRequest, "the body is not a valid JSON request: %v", err)
-	}
-	if (target.Site == "") == (target.Node == "") {
-		return nil, protocol.NewError(protocol.CodeInvalidRequest, `exactly one of "site" and "node" must be set`)
-	}
-	return &wire.Target{Site: target.Site, Node: target.Node}, nil
 }

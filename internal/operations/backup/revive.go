@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
+	"github.com/bivane/fabric/internal/network/signing"
 )
 
 // The values of Finding.Condition.
@@ -40,6 +41,8 @@ type ReviveOptions struct {
 	// DocumentIDs restricts the search. Without any, it covers every home shard and document.
 	DocumentIDs []string
 	Revive      bool
+	// SignOrder signs the order for one revival, if the node asks for that. It is called concurrently.
+	SignOrder func(clusterID uint64, order *wire.ClusterEntry) (*wire.ClusterEntry, error)
 	// OnFinding runs for one Finding at a time.
 	OnFinding func(Finding)
 }
@@ -48,10 +51,7 @@ type ReviveOptions struct {
 func (c *Cluster) FindLostQuorums(ctx context.Context, options ReviveOptions) error {
 	var reportMutex sync.Mutex
 	inspectGroup := func(ctx context.Context, group *wire.KeyedRecord) error {
-		inspection := &wire.Inspection{Record: group.Record, Revive: options.Revive}
-		result, err := c.Call(ctx, &wire.MaintenanceCall{
-			Key: group.Key, Operation: &wire.MaintenanceCall_Inspection{Inspection: inspection},
-		})
+		result, err := c.sendInspection(ctx, group, options)
 		if err != nil {
 			return err
 		}
@@ -92,6 +92,21 @@ func (c *Cluster) FindLostQuorums(ctx context.Context, options ReviveOptions) er
 	}
 	c.reportListingGap(listed.ListingGap)
 	return c.visitDocuments(ctx, Partition{Count: 1}, inspectGroup)
+}
+
+// sendInspection repeats the call with a signature if a revival needs one. If the group changes meanwhile, it is reported as revivable.
+func (c *Cluster) sendInspection(ctx context.Context, group *wire.KeyedRecord, options ReviveOptions) (*wire.MaintenanceResult, error) {
+	inspection := &wire.Inspection{Record: group.Record, Revive: options.Revive}
+	call := &wire.MaintenanceCall{Key: group.Key, Operation: &wire.MaintenanceCall_Inspection{Inspection: inspection}}
+	result, err := c.Call(ctx, call)
+	order := result.GetDiagnosis().GetUnsignedOrder()
+	if err != nil || !options.Revive || order.GetKey() != signing.RevivalOrderPrefix+group.Key {
+		return result, err
+	}
+	if inspection.Order, err = options.SignOrder(result.Diagnosis.ClusterId, order); err != nil {
+		return nil, err
+	}
+	return c.Call(ctx, call)
 }
 
 // listKeys returns the keys of documentIDs and of their home shards, or of all home shards without any.

@@ -27,6 +27,8 @@ type inspection struct {
 	pending          []*wire.Configuration
 	answers          []*answer
 	outstandingCount int
+	// order is that of the Inspection.
+	order *wire.ClusterEntry
 	// isRepeated is true once the members have been asked a second time.
 	isRepeated bool
 	// hasRereadRecord is true once rereadRecord has run, and recordError is why it has failed.
@@ -59,6 +61,7 @@ func (e *Executor) inspectGroup(key string, request *wire.Inspection, done func(
 			return
 		}
 		e.inspectNewestSurvivors(key, record, func(finished *inspection, answers []*answer) {
+			finished.order = request.Order
 			finished.concludeInspection(answers, request.Revive, done)
 		})
 	}

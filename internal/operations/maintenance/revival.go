@@ -1,12 +1,14 @@
 package maintenance
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
+	"github.com/bivane/fabric/internal/network/signing"
 )
 
 const (
@@ -78,6 +80,11 @@ func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis,
 		LastTerm: survivor.report.LastTerm, LastIndex: survivor.report.LastIndex,
 		Term: max(i.newest.Epoch, lowerBound) + termGap, NextReplicaId: lowerBound,
 	}
+	if diagnosis.UnsignedOrder = i.attachOrder(request); diagnosis.UnsignedOrder != nil {
+		diagnosis.ClusterId = i.Membership.ClusterID()
+		done(diagnosis)
+		return
+	}
 	i.Directory.SetRevivalLineage(i.key, i.newest.Configuration, request)
 	for _, known := range i.answers {
 		request.Term = max(request.Term, known.report.GetTerm()+termGap)
@@ -103,6 +110,38 @@ func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis,
 			})
 		}
 	})
+}
+
+// attachOrder gives request an operator's signature on its generation, or returns the order that an operator must sign.
+func (i *inspection) attachOrder(request *wire.Revive) (unsigned *wire.ClusterEntry) {
+	unsigned = &wire.ClusterEntry{Key: signing.RevivalOrderPrefix + i.key, Version: request.Generation}
+	// The generation of a home shard is the time, which has advanced while the operator signed.
+	if order := i.order; order.GetKey() == unsigned.Key &&
+		(order.Version == request.Generation || location.IsShardKey(i.key) && order.Version > i.newest.Configuration.Generation) {
+		request.Generation, request.Order = order.Version, order
+	} else {
+		request.Order, _ = i.Links.Guard().ApproveOrder(unsigned)
+	}
+	if request.Order != nil {
+		return nil
+	}
+	return unsigned
+}
+
+// admitOrder refuses a revival without an operator's order for its generation. A replay would not raise the replica's generation.
+func (e *Executor) admitOrder(key string, request *wire.Revive) *wire.Error {
+	order := request.Order
+	if !e.Links.Guard().IsSignedByOperator(order) || order.Key != signing.RevivalOrderPrefix+key || order.Version != request.Generation {
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "no authority in its ca_file has signed the revival")
+	}
+	if state := e.Engine.Catalog().FindState(key); state != nil && state.Record.Configuration.Generation >= order.Version {
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica has changed since it was inspected")
+	}
+	if location.IsShardKey(key) {
+		// Other nodes accept the announcement of the revival only with its order.
+		e.Membership.MergeEntries(order)
+	}
+	return nil
 }
 
 // awaitService waits until the revived group answers. obstacle is empty if it does, and otherwise says why not.
@@ -135,7 +174,7 @@ func (i *inspection) awaitService(deadline time.Duration, done func(obstacle str
 // HandleRevive revives this node's replica.
 func (e *Executor) HandleRevive(from *link.Peer, message *wire.Message) {
 	response := &wire.Response{Page: &wire.Page{}}
-	if refusal := e.Directory.CheckOwnReport(message.Key); refusal != nil {
+	if refusal := cmp.Or(e.Directory.CheckOwnReport(message.Key), e.admitOrder(message.Key, message.GetRevive())); refusal != nil {
 		response = &wire.Response{Error: refusal}
 	} else if replica, err := e.Engine.Revive(message.Key, message.GetRevive()); err != nil {
 		response = wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)

@@ -3,6 +3,7 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -43,6 +44,8 @@ type Verifier struct {
 	keySet atomic.Pointer[keySet]
 
 	revocations revocations
+	// logger, unless it is nil, receives the lines of LogAction.
+	logger *slog.Logger
 
 	// mutex precedes that of revocations.
 	mutex sync.Mutex
@@ -75,6 +78,13 @@ func NewVerifier(config Config) (*Verifier, error) {
 		return nil, err
 	}
 	return verifier, nil
+}
+
+// SetLogger must precede the first request.
+func (v *Verifier) SetLogger(logger *slog.Logger) {
+	if v != nil {
+		v.logger = logger
+	}
 }
 
 // Authorize returns the grant of token if it includes permission on documentID.

@@ -60,10 +60,9 @@ func IssueNodeCertificate(caDirectory, outputDirectory, site, node string, hosts
 	if err := errors.Join(checkName("site", site), checkName("node", node)); err != nil {
 		return err
 	}
-	prefix := filepath.Join(caDirectory, authorityName)
-	issuer, err := tls.LoadX509KeyPair(prefix+".crt", prefix+".key")
+	issuer, err := LoadAuthority(caDirectory)
 	if err != nil {
-		return fmt.Errorf("load the certificate authority: %w", err)
+		return err
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: node, OrganizationalUnit: []string{site}},
@@ -84,7 +83,7 @@ func IssueNodeCertificate(caDirectory, outputDirectory, site, node string, hosts
 	if err != nil {
 		return err
 	}
-	return writeCertificate(outputDirectory, node, template, key, &issuer)
+	return writeCertificate(outputDirectory, node, template, key, &issuer.certificate)
 }
 
 func checkName(kind, name string) error {

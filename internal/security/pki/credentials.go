@@ -34,8 +34,10 @@ type Credentials struct {
 type loadedCredentials struct {
 	identity  Identity
 	expiresAt time.Time
-	roots     *x509.CertPool
-	config    *tls.Config
+	// roots is the pool of authorities.
+	authorities []*x509.Certificate
+	roots       *x509.CertPool
+	config      *tls.Config
 }
 
 // LoadCredentials reads PEM files. caFile may hold several authorities, for a rotation.
@@ -49,7 +51,7 @@ func LoadCredentials(caFile, certFile, keyFile string) (*Credentials, error) {
 
 // Reload reads the files again. After an error the old credentials stay in use.
 func (c *Credentials) Reload() error {
-	roots, err := loadAuthorities(c.caFile)
+	authorities, roots, err := loadAuthorities(c.caFile)
 	if err != nil {
 		return fmt.Errorf("read the certificate authority: %w", err)
 	}
@@ -69,25 +71,26 @@ func (c *Credentials) Reload() error {
 		return fmt.Errorf("certificate %s names node %q of site %q, but this is node %q of site %q",
 			c.certFile, identity.Node, identity.Site, c.Node(), c.Site())
 	}
-	c.current.Store(&loadedCredentials{identity, expiresAt, roots, buildPeerConfig(certificate, roots)})
+	c.current.Store(&loadedCredentials{identity, expiresAt, authorities, roots, buildPeerConfig(certificate, roots)})
 	return nil
 }
 
 // loadAuthorities refuses a malformed certificate, which x509.CertPool.AppendCertsFromPEM would skip.
-func loadAuthorities(path string) (*x509.CertPool, error) {
+func loadAuthorities(path string) (authorities []*x509.Certificate, roots *x509.CertPool, err error) {
 	blocks, err := pemfile.ReadBlocks(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	roots := x509.NewCertPool()
+	roots = x509.NewCertPool()
 	for index, block := range blocks {
 		authority, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
-			return nil, fmt.Errorf("%s: PEM block %d, of type %q, is not a valid certificate: %w", path, index+1, block.Type, err)
+			return nil, nil, fmt.Errorf("%s: PEM block %d, of type %q, is not a valid certificate: %w", path, index+1, block.Type, err)
 		}
+		authorities = append(authorities, authority)
 		roots.AddCert(authority)
 	}
-	return roots, nil
+	return authorities, roots, nil
 }
 
 // Site returns the site that the certificate names.
@@ -143,8 +146,12 @@ func buildPeerConfig(certificate tls.Certificate, roots *x509.CertPool) *tls.Con
 // verifyChain checks chain, which is not empty, against roots. expiresAt is when its longest-lived
 // path to a root becomes invalid.
 func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) (identity Identity, expiresAt time.Time, err error) {
+	return verifyChainAt(chain, roots, time.Now())
+}
+
+func verifyChainAt(chain []*x509.Certificate, roots *x509.CertPool, now time.Time) (identity Identity, expiresAt time.Time, err error) {
 	options := x509.VerifyOptions{
-		Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		CurrentTime: now, Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)

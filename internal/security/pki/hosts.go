@@ -19,13 +19,18 @@ func ListHosts(certificate *x509.Certificate) []string {
 
 // ReadNodeHosts returns the hosts of the certificate that IssueNodeCertificate wrote to directory for node.
 func ReadNodeHosts(directory, node string) ([]string, error) {
-	blocks, err := pemfile.ReadBlocks(filepath.Join(directory, node+".crt"))
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := x509.ParseCertificate(blocks[0].Bytes)
+	certificate, err := ReadCertificate(filepath.Join(directory, node+".crt"))
 	if err != nil {
 		return nil, err
 	}
 	return ListHosts(certificate), nil
+}
+
+// ReadCertificate returns the first certificate of a PEM file.
+func ReadCertificate(path string) (*x509.Certificate, error) {
+	blocks, err := pemfile.ReadBlocks(path)
+	if err != nil {
+		return nil, err
+	}
+	return x509.ParseCertificate(blocks[0].Bytes)
 }

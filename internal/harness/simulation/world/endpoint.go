@@ -169,7 +169,7 @@ func (e *endpoint) openConnection() {
 		e.transmitPacket(outgoing)
 	}
 	e.unsent = nil
-	handshake := host.Handshake{Site: e.remote.Self.Site, Node: e.remote.Self.Name, StartedAt: e.startedAt}
+	handshake := host.Handshake{Site: e.remote.Self.Site, Node: e.remote.Self.Name, Certificate: e.remote.Certificate, StartedAt: e.startedAt}
 	e.postEvent(func() { e.boot.program.Connections().HandleOpen(e.id, handshake) })
 }
 

@@ -38,6 +38,8 @@ type Node struct {
 	// Labels and MaxClusterVersion are those of the host.Environment of the next boots.
 	Labels            []string
 	MaxClusterVersion version.Cluster
+	// Certificate is that of the next boots.
+	Certificate host.Certificate
 
 	world        *World
 	newProgram   func(*host.Environment) Program
@@ -105,6 +107,7 @@ func (n *Node) Start() {
 		Network:   b,
 		Disk:      host.NewDisk(meteredStore{n.Disk.openStore(b), &b.loop}, clock),
 		Logger:    w.newLogger(n),
+		Signer:    Signer{Self: n.Self, Certificate: n.Certificate},
 		Allocate: func(capacityBytes int, done func([]byte)) {
 			clock.AfterFunc(time.Millisecond, func() { done(make([]byte, 0, capacityBytes)) })
 		},
