@@ -1,9 +1,6 @@
 package host
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // NextTurnDelay is not 0, which would run a timer in the current turn.
 const NextTurnDelay = time.Microsecond
@@ -36,7 +33,9 @@ func (c *Clock) SetNow(now time.Duration) { c.now = max(c.now, now) }
 // RunTimers runs every timer that is due, in deadline order and then in scheduling order.
 func (c *Clock) RunTimers() {
 	for len(c.timers) > 0 && c.timers[0].deadline <= c.now {
-		heap.Pop(&c.timers).(*Timer).callback()
+		timer := c.timers[0].timer
+		c.timers.removeTimer(0)
+		timer.callback()
 	}
 }
 
@@ -68,7 +67,6 @@ type Timer struct {
 	clock     *Clock
 	callback  func()
 	deadline  time.Duration
-	sequence  uint64
 	heapIndex int
 }
 
@@ -78,7 +76,7 @@ func (t *Timer) IsPending() bool { return t != nil && t.heapIndex >= 0 }
 // Stop cancels the timer if it is pending.
 func (t *Timer) Stop() {
 	if t.IsPending() {
-		heap.Remove(&t.clock.timers, t.heapIndex)
+		t.clock.timers.removeTimer(t.heapIndex)
 	}
 }
 
@@ -86,8 +84,8 @@ func (t *Timer) Stop() {
 func (t *Timer) Reset(delay time.Duration) {
 	t.Stop()
 	t.clock.sequence++
-	t.deadline, t.sequence = t.clock.now+delay, t.clock.sequence
-	heap.Push(&t.clock.timers, t)
+	t.deadline = t.clock.now + delay
+	t.clock.timers.addTimer(scheduledTimer{t.deadline, t.clock.sequence, t})
 }
 
 // RunWithin schedules the timer to run after delay, unless it is already due sooner.
@@ -95,35 +93,4 @@ func (t *Timer) RunWithin(delay time.Duration) {
 	if !t.IsPending() || t.deadline > t.clock.now+delay {
 		t.Reset(delay)
 	}
-}
-
-type timerHeap []*Timer
-
-func (h timerHeap) Len() int { return len(h) }
-
-func (h timerHeap) Less(i, j int) bool {
-	if h[i].deadline != h[j].deadline {
-		return h[i].deadline < h[j].deadline
-	}
-	return h[i].sequence < h[j].sequence
-}
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *timerHeap) Push(value any) {
-	timer := value.(*Timer)
-	timer.heapIndex = len(*h)
-	*h = append(*h, timer)
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	timer := (*h)[last]
-	(*h)[last] = nil
-	*h = (*h)[:last]
-	timer.heapIndex = -1
-	return timer
 }
