@@ -8,20 +8,27 @@ import (
 )
 
 func TestHeadroomKeepsTheCollectorAtItsShare(t *testing.T) {
-	// Each of two cycles takes 100 ms, and the process has 2 s of other work.
-	for name, testCase := range map[string]struct {
-		previousLiveMB, liveMB, allocatedMB float64
-		expectedPercent                     int
+	var pacer collectorPacer
+	var counters collectorCounters
+	// Each step takes 2 s of CPU time, and a collection 120 ms.
+	for _, step := range []struct {
+		name                string
+		liveMB, allocatedMB float64
+		cycleCount          uint64
+		expectedPercent     int
 	}{
-		"within the bounds":  {157, 157, 200, 100},
-		"many quiet objects": {1000, 1000, 20, minHeadroomPercent},
-		"a saturated node":   {200, 200, 600, maxHeadroomPercent},
-		"a growing heap":     {100, 200, 600, minHeadroomPercent},
-		"a small heap":       {24, 24, 2, 100},
+		{"a small heap", 24, 30, 1, 100},
+		{"a growing heap", 200, 600, 2, minHeadroomPercent},
+		{"a saturated node", 200, 600, 1, maxHeadroomPercent},
+		{"less load before the next collection", 200, 200, 0, 100},
+		{"many quiet objects", 200, 20, 1, minHeadroomPercent},
 	} {
-		previous := collectorCounters{liveBytes: testCase.previousLiveMB * (1 << 20)}
-		current := collectorCounters{testCase.liveMB * (1 << 20), testCase.allocatedMB * (1 << 20), 200 * time.Millisecond, 2200 * time.Millisecond, 2}
-		require.InDelta(t, testCase.expectedPercent, chooseHeadroomPercent(previous, current, maxHeadroomPercent), 1, name)
-		require.LessOrEqual(t, chooseHeadroomPercent(previous, current, minHeadroomPercent), minHeadroomPercent+maxIncreasePercent, name)
+		counters.liveBytes = step.liveMB * (1 << 20)
+		counters.allocatedBytes += step.allocatedMB * (1 << 20)
+		counters.cycleCount += step.cycleCount
+		counters.collectorTime += time.Duration(step.cycleCount) * 120 * time.Millisecond
+		counters.processTime += 2 * time.Second
+		counters.readAt = counters.readAt.Add(5 * time.Second)
+		require.InDelta(t, step.expectedPercent, pacer.choosePercent(counters), 1, step.name)
 	}
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -28,15 +27,16 @@ type memoryBudget struct {
 	// runtimeBytes is the part of the budget that the Go runtime may use.
 	runtimeBytes int
 	hasCollected atomic.Bool
-	isPacing     bool
-	// These are from the last handleCollection.
-	counters        collectorCounters
-	headroomPercent int
+	// pacer is nil if the operator has set GOGC.
+	pacer *collectorPacer
 }
 
 // startMemoryBudget leaves a value that the operator has set in GOGC, and a lower limit in GOMEMLIMIT.
 func startMemoryBudget(controller *admission.Controller, runtimeBytes int) *memoryBudget {
-	b := &memoryBudget{admission: controller, runtimeBytes: min(runtimeBytes, int(debug.SetMemoryLimit(-1))), isPacing: os.Getenv("GOGC") == ""}
+	b := &memoryBudget{admission: controller, runtimeBytes: min(runtimeBytes, int(debug.SetMemoryLimit(-1)))}
+	if os.Getenv("GOGC") == "" {
+		b.pacer = &collectorPacer{}
+	}
 	reserveHeap(b.runtimeBytes)
 	adviseHugePages(true)
 	b.handleCollection()
@@ -49,14 +49,16 @@ func (b *memoryBudget) handleCollection() {
 	runtimemetrics.Read(samples)
 	liveBytes := int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 	debug.SetMemoryLimit(int64(max(b.runtimeBytes*limitPercent/100, liveBytes+liveBytes*minGarbagePercent/100)))
-	if previous := b.counters; b.isPacing {
-		b.counters = readCollectorCounters()
-		b.headroomPercent = chooseHeadroomPercent(previous, b.counters, cmp.Or(b.headroomPercent, maxHeadroomPercent))
-		debug.SetGCPercent(b.headroomPercent)
-	}
+	b.adjustHeadroom()
 	b.admission.SetMemory(b.runtimeBytes*livePercent/100, liveBytes)
 	b.hasCollected.Store(true)
 	runtime.AddCleanup(new(*byte), (*memoryBudget).handleCollection, b)
+}
+
+func (b *memoryBudget) adjustHeadroom() {
+	if b.pacer != nil {
+		b.pacer.adjustHeadroom()
+	}
 }
 
 // collectIfShort runs once per periodicTaskInterval. A node that refuses work allocates little, so it

@@ -26,6 +26,7 @@ func (n *node) runPeriodicTasks(ctx context.Context, reloadRequests <-chan os.Si
 			n.reloadLogLevel()
 			n.reloadSecrets()
 		case <-ticks:
+			n.memory.adjustHeadroom()
 			n.memory.collectIfShort()
 			n.idleMemory.releaseIfIdle(n.store)
 			if n.secrets.haveFilesChanged() {
