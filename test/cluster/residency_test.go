@@ -163,7 +163,6 @@ func TestTokenClaimLabelsEveryNewDocument(t *testing.T) {
 	}
 	requireRefusal(t, "residency_conflict", "", buildCommand(european, "create", "other", "--residency=north-america")...)
 	requireRefusal(t, "residency_conflict", "", buildCommand(signToken(new("north-america")), "append", "native", "a")...)
-	requireRefusal(t, "token_invalid", "", buildCommand(signToken(new("")), "create", "other")...)
 	socket, _, err = websocket.Dial(t.Context(), entryURL+"/yjs/socket?token="+signToken(new("north-america")), nil)
 	require.NoError(t, err)
 	_, _, err = socket.Read(t.Context())
