@@ -95,10 +95,12 @@ test("without a second failure domain, neither the count nor synced confirms an 
   let resume: (() => void) | undefined;
   const returning = createProvider(4, createSocket(4, entry.client_url), name, { document });
   returning.on("message", () => void (resume ??= pauseNodes(others)));
+  let wasSynced = false;
+  returning.on("synced", () => (wasSynced = true));
   await expect.poll(() => returning.isAuthenticated).toBe(true);
   getText(online).insert(0, "a");
   await sleep(1000);
-  expect([online.hasUnsyncedChanges, returning.hasUnsyncedChanges, returning.synced]).toEqual([
+  expect([online.hasUnsyncedChanges, returning.hasUnsyncedChanges, wasSynced]).toEqual([
     true,
     true,
     false,
