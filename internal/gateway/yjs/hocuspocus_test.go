@@ -1,16 +1,19 @@
 package yjs_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway"
 )
@@ -18,7 +21,7 @@ import (
 // The tests with real providers are in hocuspocus/test.
 
 func (f *fixture) dialHocuspocus() *websocket.Conn {
-	conn, _, err := websocket.Dial(f.t.Context(), f.URL+"/hocuspocus", nil)
+	conn, _, err := websocket.Dial(f.t.Context(), f.URL+"/hocuspocus?"+f.query, nil)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = conn.CloseNow() })
 	return conn
@@ -43,6 +46,43 @@ func TestHocuspocusClientThatLeavesBeforeItsSyncLosesNoUpdate(t *testing.T) {
 	}
 	require.NoError(t, conn.Close(websocket.StatusNormalClosure, ""))
 	f.waitForRelease()
+	require.Equal(t, update, f.mergeStored())
+}
+
+func TestUnavailableDocumentDoesNotDelayTheOthersOfItsHocuspocusSocket(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	var isAvailable atomic.Bool
+	f.service.SetInterceptor(func(id string, _ *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if id == documentID && !isAvailable.Load() {
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "no quorum"))
+		} else {
+			response := execute()
+			response.Residency = "europe"
+			done(response)
+		}
+	})
+	f.query = "residency=europe" // Each open then waits for the document's owner.
+	conn, update := f.dialHocuspocus(), encodeInsertion(1, 0, "typed while waiting")
+	sendMessage := func(address string, messageType yjs.MessageType, payload []byte) {
+		require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, encodeHocuspocus(address, messageType, payload)))
+	}
+	waitForAck := func(address string) {
+		for expected := encodeHocuspocus(address, yjs.MessageSyncStatus, nil); ; {
+			_, data, err := conn.Read(t.Context())
+			require.NoError(t, err)
+			if bytes.Equal(data, expected) {
+				return
+			}
+		}
+	}
+	for _, address := range []string{"available", documentID} {
+		sendMessage(address, yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
+	}
+	sendMessage(documentID, yjs.MessageUpdate, update)
+	sendMessage("available", yjs.MessageUpdate, update)
+	waitForAck("available")
+	isAvailable.Store(true)
+	waitForAck(documentID)
 	require.Equal(t, update, f.mergeStored())
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
@@ -17,24 +18,32 @@ type channel struct {
 	multiplexer *multiplexer
 	address     string
 	// prefix is the encoded address.
-	prefix []byte
-	// client is set before the channel is listed in its multiplexer.
-	client *room.Client
+	prefix   []byte
+	isWriter bool
+	// client is nil until the channel has joined its room. joinEnded is closed after that, or after a failure.
+	client    atomic.Pointer[room.Client]
+	joinEnded chan struct{}
+	// isBlockingReader is set if the reader waits for joinEnded.
+	isBlockingReader atomic.Bool
 	// ctx ends after the handover of the channel's updates.
 	ctx, inputCtx       context.Context
 	cancel, cancelInput context.CancelFunc
 
-	// inputMutex is held during the calls to client. It guards the next fields.
-	inputMutex sync.Mutex
-	// hasRequested is set by the client's first sync step 1, and hasAnswered by its first sync step 2.
-	hasRequested, hasAnswered, hasLeft bool
+	// The reader owns the next fields. hasRequested is set by the client's first sync step 1, and hasAnswered by its first sync step 2.
+	hasRequested, hasAnswered bool
 	// vector is that of the first sync step 1, until hasAnswered. It is nil if that was too large.
 	vector yjs.StateVector
+
+	// inputMutex is held during the calls to client. It guards the next fields.
+	inputMutex sync.Mutex
+	// backlog holds the messages that precede the client.
+	backlog []input
+	hasLeft bool
 
 	// mutex guards the remaining fields, and orders the channel's messages.
 	mutex sync.Mutex
 	phase phase
-	// deferred holds the messages of phaseOpening and phaseLoading.
+	// deferred holds the output of phaseLoading.
 	deferred []message
 	acks     ackQueue
 }
@@ -43,10 +52,8 @@ type channel struct {
 type phase uint8
 
 const (
-	// phaseOpening lasts until the channel has its client.
-	phaseOpening phase = iota
 	// phaseLoading lasts until the room sends its sync step 1.
-	phaseLoading
+	phaseLoading phase = iota
 	phaseOpen
 	// phaseClosed sends nothing, because a new channel may have the same address.
 	phaseClosed
@@ -57,81 +64,96 @@ type message struct {
 	payload     []byte
 }
 
-func newChannel(m *multiplexer, address string) *channel {
-	c := &channel{Conn: m.conn, multiplexer: m, address: address, prefix: yjs.EncodeHocuspocusAddress(address)}
+func newChannel(m *multiplexer, address string, isWriter bool) *channel {
+	c := &channel{Conn: m.conn, multiplexer: m, address: address, prefix: yjs.EncodeHocuspocusAddress(address), isWriter: isWriter, joinEnded: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancel(m.conn.Context())
 	c.inputCtx, c.cancelInput = context.WithCancel(m.conn.InputContext())
 	context.AfterFunc(c.ctx, c.cancelInput)
 	return c
 }
 
-func (c *channel) handleMessage(messageType yjs.MessageType, payload []byte) {
+// input is a message of the client, with its effect on the count of unsynced changes.
+type input struct {
+	message
+	acks ackRun
+	// resetsCount is set for a sync step 1, before which a provider sets its count to 1.
+	resetsCount bool
+	// defersSync is set for the first sync step 1 of a writer whose Y.Doc may have offline edits.
+	defersSync bool
+	// mayBeQueued is set if the message has arrived in the replayWindow.
+	mayBeQueued bool
+}
+
+// receiveMessage runs on the reader.
+func (c *channel) receiveMessage(messageType yjs.MessageType, payload []byte) {
+	received := c.classifyMessage(message{messageType, payload})
+	if messageType != yjs.MessageClose && c.deferInput(received) {
+		return
+	}
 	c.inputMutex.Lock()
 	defer c.inputMutex.Unlock()
-	if c.hasLeft {
-		return
-	}
-	switch messageType {
-	case yjs.MessageToken:
-		c.client.RefreshToken(string(payload))
-	case yjs.MessageStateless:
-		c.client.Broadcast(&wire.Broadcast{Data: bytes.Clone(payload), IsText: true})
-	case yjs.MessageClose:
+	switch {
+	case c.hasLeft:
+	case messageType == yjs.MessageClose:
 		c.multiplexer.handleClose()
 		c.leaveRoom()
-	case yjs.MessageSyncStep1:
-		c.handleStep1(payload)
-	case yjs.MessageSyncStep2, yjs.MessageUpdate:
-		c.handleUpdate(messageType, payload)
 	default:
-		c.client.HandleMessage(messageType, payload)
+		c.applyInput(received)
 	}
 }
 
-// handleStep1 takes the message before which a provider sets its count of unsynced changes to 1.
-func (c *channel) handleStep1(payload []byte) {
-	isFirst := !c.hasRequested
-	if c.hasRequested = true; isFirst && len(payload) <= maxClassifiedBytes {
-		c.vector, _ = yjs.ParseStateVector(payload) // The room reports an error.
-	}
-	c.mutex.Lock()
-	if isFirst {
-		c.acks.defersSync = c.client.IsWriter() && (c.vector == nil || len(c.vector) > 0)
-	}
-	droppedCount := c.acks.resetCount()
-	c.mutex.Unlock()
-	if droppedCount > 0 && c.multiplexer.replay.isOpen() {
-		c.multiplexer.resetCountsWhenIdle()
-	}
-	// Before hasAnswered, the sync step 2 gets the one ack.
-	if c.client.HandleMessage(yjs.MessageSyncStep1, payload) && c.hasAnswered && c.client.IsWriter() {
-		c.addAck(ackRun{count: 1})
-	} else if c.hasAnswered && !c.client.IsWriter() {
-		c.addViewerAck(true)
-	}
-}
-
-func (c *channel) handleUpdate(messageType yjs.MessageType, payload []byte) {
+// classifyMessage runs on the reader, because the result depends on the messages of all channels before this one.
+func (c *channel) classifyMessage(received message) input {
 	m := c.multiplexer
-	m.replay.hasRecentUpdate.Store(true)
-	if !c.client.HandleMessage(messageType, payload) {
-		return
-	}
-	var run ackRun
-	switch {
-	case messageType == yjs.MessageUpdate:
-		if c.hasRequested && m.isCounted(payload, c.vector) {
-			run.count = 1
+	result := input{message: received, mayBeQueued: m.replay.isOpen()}
+	switch received.messageType {
+	case yjs.MessageSyncStep1:
+		if result.resetsCount = true; c.hasAnswered {
+			result.acks.count = 1 // Before that, the sync step 2 gets this ack.
+		} else if !c.hasRequested {
+			if len(received.payload) <= maxClassifiedBytes {
+				c.vector, _ = yjs.ParseStateVector(received.payload) // The room reports an error.
+			}
+			result.defersSync = c.isWriter && (c.vector == nil || len(c.vector) > 0)
 		}
-	case !c.hasAnswered: // The provider does not count its answer to a later sync step 1.
-		m.replay.finish()
-		c.hasAnswered, c.vector = true, nil
-		run = ackRun{count: 1, completesSync: true}
+		c.hasRequested = true
+	case yjs.MessageUpdate:
+		m.replay.hasRecentUpdate.Store(true)
+		if c.hasRequested && m.isCounted(received.payload, c.vector) {
+			result.acks.count = 1
+		}
+	case yjs.MessageSyncStep2:
+		if !c.hasAnswered { // The provider does not count its answer to a later sync step 1.
+			m.replay.finish()
+			c.hasAnswered, c.vector = true, nil
+			result.acks = ackRun{count: 1, completesSync: true}
+		}
 	}
-	if c.client.IsWriter() {
-		c.addAck(run)
-	} else if run.count > 0 {
-		c.addViewerAck(c.client.IsStored(payload))
+	return result
+}
+
+// applyInput requires inputMutex and a client.
+func (c *channel) applyInput(received input) {
+	client := c.client.Load()
+	if received.resetsCount {
+		c.mutex.Lock()
+		c.acks.defersSync = c.acks.defersSync || received.defersSync
+		droppedCount := c.acks.resetCount()
+		c.mutex.Unlock()
+		if droppedCount > 0 && received.mayBeQueued {
+			c.multiplexer.resetCountsWhenIdle()
+		}
+	}
+	switch messageType, payload := received.messageType, received.payload; {
+	case messageType == yjs.MessageToken:
+		client.RefreshToken(string(payload))
+	case messageType == yjs.MessageStateless:
+		client.Broadcast(&wire.Broadcast{Data: bytes.Clone(payload), IsText: true})
+	case !client.HandleMessage(messageType, payload) || messageType > yjs.MessageUpdate:
+	case c.isWriter:
+		c.addAck(received.acks)
+	case received.acks.count > 0:
+		c.addViewerAck(received.resetsCount || client.IsStored(payload))
 	}
 }
 
@@ -140,7 +162,7 @@ func (c *channel) addAck(run ackRun) {
 	c.mutex.Lock()
 	c.acks.unaccepted.add(run)
 	c.mutex.Unlock()
-	c.client.ReportAccepted()
+	c.client.Load().ReportAccepted()
 }
 
 // addViewerAck acknowledges a viewer's message, unless the viewer has ever had a change that is not stored.
@@ -164,8 +186,14 @@ func (c *channel) leaveRoom() {
 	c.phase = phaseClosed
 	c.mutex.Unlock()
 	c.multiplexer.removeChannel(c)
-	go c.client.Leave(func() {
-		c.cancel()
-		c.multiplexer.handovers.Done()
-	})
+	if c.client.Load() != nil {
+		c.handOverUpdates()
+	}
+}
+
+func (c *channel) handOverUpdates() { go c.client.Load().Leave(c.finishHandover) }
+
+func (c *channel) finishHandover() {
+	c.cancel()
+	c.multiplexer.handovers.Done()
 }

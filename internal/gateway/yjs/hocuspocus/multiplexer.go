@@ -39,7 +39,9 @@ type multiplexer struct {
 	parameterFailure *protocol.Error
 	// channelCount is len(channels), and writerCount counts the writers among them.
 	channelCount, writerCount atomic.Int64
-	replay                    replayWindow
+	// backlogBytes is the memory of the messages that wait for their channels to join a room.
+	backlogBytes atomic.Int64
+	replay       replayWindow
 	// receiptMutex is held during socket.Conn.WaitUntilReceived.
 	receiptMutex sync.Mutex
 	// handovers counts the channels whose updates may be neither stored nor queued.
@@ -79,7 +81,7 @@ func (m *multiplexer) ReceiveMessage() error {
 	}
 	// An update that precedes the token is dropped. The client sends it again in its sync step 2.
 	if target != nil {
-		target.handleMessage(message.Type, message.Payload)
+		target.receiveMessage(message.Type, message.Payload)
 	}
 	return nil
 }
@@ -98,50 +100,53 @@ func (m *multiplexer) getMessageLimit() int {
 // refuseWriters follows a message whose document is unknown. A reconnect would only repeat the message.
 func (m *multiplexer) refuseWriters() {
 	for _, open := range m.listChannels() {
-		if open.client.IsWriter() {
-			open.client.Fail(httpapi.ErrYjsUpdateTooLarge)
+		if open.isWriter {
+			open.Refuse(httpapi.ErrYjsUpdateTooLarge)
 		}
 	}
 }
 
 // openChannel returns nil after a refusal.
 func (m *multiplexer) openChannel(address, token string) *channel {
-	opened := newChannel(m, address)
-	opened.inputMutex.Lock()
-	defer opened.inputMutex.Unlock()
-	options := room.ClientOptions{Parameters: m.parameters, AdmitSocket: m.admitChannel}
+	options := room.ClientOptions{Parameters: m.parameters}
 	options.DocumentID, _, _ = strings.Cut(address, "\x00")
 	options.Token = cmp.Or(token, options.Token)
 	failure := cmp.Or(m.parameterFailure, protocol.ValidateDocumentID(options.DocumentID))
 	if failure == nil && len(address) > maxAddressBytes {
 		failure = protocol.NewError(protocol.CodeInvalidDocumentID, "the name and session ID have %d bytes; the limit is %d", len(address), maxAddressBytes)
 	}
+	var grant *auth.Grant
 	if failure == nil {
-		opened.client, failure = m.config.Rooms.OpenClient(m.conn.InputContext(), opened, options)
+		grant, failure = m.config.Rooms.AdmitClient(m.conn.InputContext(), options)
+	}
+	if failure == nil {
+		failure = m.admitChannel(grant)
 	}
 	if failure != nil {
-		opened.cancel()
-		m.refuseOpen(opened, failure)
+		m.conn.WaitForDrain()
+		m.recordRefusal(address)
+		m.sendRefusal(address, failure)
 		return nil
 	}
+	opened := newChannel(m, address, grant.Allows(options.DocumentID, auth.Write))
 	m.handovers.Add(1)
 	m.mutex.Lock()
 	m.channels[address] = opened
 	m.mutex.Unlock()
 	m.countChannel(opened, 1)
-	opened.start()
+	go opened.joinRoom(grant, options)
 	return opened
 }
 
-func (m *multiplexer) refuseOpen(refused *channel, failure *protocol.Error) {
+// sendRefusal makes the provider emit authenticationFailed, or reconnect if failure is retryable.
+func (m *multiplexer) sendRefusal(address string, failure *protocol.Error) {
 	m.config.CountError(failure)
-	m.recordRefusal(refused.address)
 	if failure.Retryable {
 		m.conn.CloseOutput(socket.CloseTryAgainLater, failure.Error())
 		return
 	}
-	m.conn.WaitForDrain()
-	refused.sendOwnMessage(yjs.MessageDenied, []byte(failure.Error()))
+	m.replay.begin()
+	m.conn.Send(yjs.EncodeHocuspocusAddress(address), yjs.EncodeHocuspocusHeader(yjs.MessageDenied, len(failure.Error())), []byte(failure.Error()))
 }
 
 // admitChannel treats a document as the node treats a new connection.
@@ -161,7 +166,7 @@ func (m *multiplexer) admitChannel(grant *auth.Grant) *protocol.Error {
 
 func (m *multiplexer) countChannel(changed *channel, delta int64) {
 	m.conn.SetSessionCount(int(m.channelCount.Add(delta)))
-	if changed.client.IsWriter() {
+	if changed.isWriter {
 		m.writerCount.Add(delta)
 	}
 }
@@ -195,7 +200,9 @@ func (m *multiplexer) listChannels() []*channel {
 
 func (m *multiplexer) handleDrain() {
 	for _, open := range m.listChannels() {
-		open.client.HandleDrain()
+		if client := open.client.Load(); client != nil {
+			client.HandleDrain()
+		}
 	}
 }
 

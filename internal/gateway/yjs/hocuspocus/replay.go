@@ -47,14 +47,14 @@ func (w *replayWindow) isOpen() bool {
 	return state == replayPossible || state == replayInProgress
 }
 
-// isCounted reports whether the provider whose sync step 1 had vector waits for an ack of data, which is a valid update.
+// isCounted reports whether the provider whose sync step 1 had vector waits for an ack of the update data.
 // If that is unknown, it returns false, so the count is never too low.
 func (m *multiplexer) isCounted(data []byte, vector yjs.StateVector) bool {
 	if !m.replay.isOpen() {
 		return true
 	}
 	if vector != nil && len(data) <= maxClassifiedBytes {
-		if update := yjs.ParseValidUpdate(data); update.HasInsertions() {
+		if update, err := yjs.ParseClientUpdate(data); err == nil && update.HasInsertions() {
 			isNew := bytes.Equal(update.SelectInsertions(vector).Encode(), update.SelectInsertions(nil).Encode())
 			if !isNew {
 				m.replay.state.Store(replayInProgress)

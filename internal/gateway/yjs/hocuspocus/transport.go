@@ -54,29 +54,30 @@ func (c *channel) WaitUntilReceived() error {
 	return c.Conn.WaitUntilReceived()
 }
 
-// Refuse makes the provider emit authenticationFailed, and then close.
 func (c *channel) Refuse(failure *protocol.Error) {
 	c.mutex.Lock()
-	wasClosed := c.phase == phaseClosed
 	c.phase = phaseClosed
 	c.mutex.Unlock()
-	if wasClosed {
-		return
-	}
 	c.EndInput()
 	go func() {
 		c.inputMutex.Lock()
 		defer c.inputMutex.Unlock()
-		if c.hasLeft {
-			return
-		}
-		// The provider may answer with a new token at once, which must find no channel.
-		c.multiplexer.config.CountError(failure)
-		c.multiplexer.recordRefusal(c.address)
-		c.leaveRoom()
-		c.sendOwnMessage(yjs.MessageDenied, []byte(failure.Error()))
-		c.sendOwnMessage(yjs.MessageClose, []byte(failure.Error()))
+		c.leaveAfterFailure(failure)
 	}()
+}
+
+// leaveAfterFailure requires inputMutex.
+func (c *channel) leaveAfterFailure(failure *protocol.Error) {
+	if c.hasLeft {
+		return
+	}
+	// The provider may answer with a new token at once, which must find no channel.
+	c.multiplexer.recordRefusal(c.address)
+	c.leaveRoom()
+	c.multiplexer.sendRefusal(c.address, failure)
+	if c.client.Load() != nil {
+		c.sendOwnMessage(yjs.MessageClose, []byte(failure.Error())) // This clears "synced".
+	}
 }
 
 func (c *channel) RequestToken() { c.SendMessage(yjs.MessageToken, nil, nil) }
@@ -100,8 +101,8 @@ func (c *channel) SendMessage(messageType yjs.MessageType, header, payload []byt
 		return true
 	case c.phase == phaseLoading && messageType == yjs.MessageSyncStep1:
 		return c.greetClient(payload)
-	case c.phase != phaseOpen:
-		if len(c.deferred) < maxDeferredMessages || messageType == yjs.MessageSyncStep1 {
+	case c.phase == phaseLoading:
+		if len(c.deferred) < maxDeferredMessages {
 			c.deferred = append(c.deferred, message{messageType, payload})
 		}
 		return true
@@ -114,34 +115,16 @@ func (c *channel) SendMessage(messageType yjs.MessageType, header, payload []byt
 	}
 }
 
-// start ends phaseOpening, in which the room may already have sent its sync step 1.
-func (c *channel) start() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.phase != phaseOpening {
-		return
-	}
-	c.phase = phaseLoading
-	for _, next := range c.deferred {
-		if next.messageType == yjs.MessageSyncStep1 {
-			c.greetClient(next.payload)
-			return
-		}
-	}
-}
-
 // greetClient sends the sync step 1 before any other message, as replayWindow needs. It requires mutex.
 func (c *channel) greetClient(vector []byte) (isWritable bool) {
 	scope := "readonly"
-	if c.client.IsWriter() {
+	if c.isWriter {
 		scope = "read-write"
 	}
 	c.sendOwnMessage(yjs.MessageSyncStep1, vector)
 	isWritable = c.sendOwnMessage(yjs.MessageAuthenticated, []byte(scope))
 	for _, next := range c.deferred {
-		if next.messageType != yjs.MessageSyncStep1 {
-			isWritable = c.sendOwnMessage(next.messageType, next.payload)
-		}
+		isWritable = c.sendOwnMessage(next.messageType, next.payload)
 	}
 	c.phase, c.deferred = phaseOpen, nil
 	return isWritable

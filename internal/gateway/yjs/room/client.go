@@ -22,19 +22,20 @@ type ClientOptions struct {
 	DocumentID string
 	// Parameters has the token for the document.
 	yprotocol.Parameters
-	// AdmitSocket may refuse the client, once its token has been verified.
-	AdmitSocket func(*auth.Grant) *protocol.Error
 }
 
-// OpenClient adds a client to the room of its document. Unless it fails, Client.Leave must follow.
-func (h *Handler) OpenClient(ctx context.Context, transport Transport, options ClientOptions) (*Client, *protocol.Error) {
-	grant, failure := h.authorizeClient(ctx, options.Token, options.DocumentID)
-	var residency string
+// AdmitClient precedes OpenClient. It waits only while the token's tenant is beyond its share.
+func (h *Handler) AdmitClient(ctx context.Context, options ClientOptions) (*auth.Grant, *protocol.Error) {
+	return h.authorizeClient(ctx, options.Token, options.DocumentID)
+}
+
+// OpenClient adds a client with grant to the room of its document, for which it may have to ask the document's owner.
+// Unless it fails, Client.Leave must follow.
+func (h *Handler) OpenClient(ctx context.Context, transport Transport, grant *auth.Grant, options ClientOptions) (*Client, *protocol.Error) {
+	residency, failure := h.resolveResidency(ctx, options.DocumentID, grant, options.Residency)
 	if failure == nil {
-		residency, failure = h.resolveResidency(ctx, options.DocumentID, grant, options.Residency)
-	}
-	if failure == nil {
-		failure = options.AdmitSocket(grant)
+		// The token may have ended meanwhile.
+		_, failure = h.config.Verifier.Authorize(options.Token, options.DocumentID, auth.Read)
 	}
 	if failure != nil {
 		return nil, failure
@@ -46,9 +47,6 @@ func (h *Handler) OpenClient(ctx context.Context, transport Transport, options C
 	c.openDocument(options.DocumentID, grant, options.KeepsDeleted)
 	return &Client{c}, nil
 }
-
-// IsWriter reports whether the client's updates are stored.
-func (client *Client) IsWriter() bool { return client.connection.appender != nil }
 
 // HandleMessage processes a message. A payload of up to socket.MaxBorrowedBytes is not retained.
 // After a failure, which it also reports to the Transport, it returns false.
@@ -97,7 +95,7 @@ func (client *Client) RefreshToken(token string) {
 	switch {
 	case failure != nil:
 		c.closeWithError(cmp.Or(c.handler.config.CheckHealth(), failure))
-	case grant.Subject() != c.subject || grant.Allows(c.room.documentID, auth.Write) != client.IsWriter():
+	case grant.Subject() != c.subject || grant.Allows(c.room.documentID, auth.Write) != (c.appender != nil):
 		c.closeWithCode(socket.CloseTryAgainLater, protocol.NewError(protocol.CodeTokenExpired, "the new token has another subject or permission"))
 	default:
 		c.stopWatchingToken()
@@ -107,9 +105,6 @@ func (client *Client) RefreshToken(token string) {
 		c.watchToken(grant)
 	}
 }
-
-// Fail ends the client as a failure of its room would.
-func (client *Client) Fail(failure *protocol.Error) { client.connection.closeWithError(failure) }
 
 // HandleDrain follows socket.Options.OnDrain. It is safe on any goroutine.
 func (client *Client) HandleDrain() { client.connection.handleDrain() }

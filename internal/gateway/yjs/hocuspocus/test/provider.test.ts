@@ -204,6 +204,26 @@ describe("with tokens", () => {
     expect((await getClient().locate(name)).residency).toBe("europe");
   });
 
+  test.each(VERSIONS)("version %i: a revocation ends only its documents", async (version) => {
+    const socket = createSocket(version, getUrl(3));
+    const [revokedName, otherName] = [`${randomUUID()}/notes`, randomUUID()];
+    const reasons: string[] = [];
+    const [revoked, other] = await Promise.all(
+      [revokedName, otherName].map(async (name) =>
+        createProvider(version, socket, name, {
+          token: await createToken(name, ["write"]),
+          onAuthenticationFailed: ({ reason }) => reasons.push(reason),
+        }),
+      ),
+    );
+    await expect.poll(() => isSaved(revoked!) && isSaved(other!)).toBe(true);
+    await getClient().revoke("ana", revokedName.replace("notes", ""));
+    await expect.poll(() => reasons).toEqual([expect.stringMatching(/^token_revoked: /)]);
+    for (const provider of [revoked!, other!]) getText(provider).insert(0, "late");
+    await expect.poll(() => isSaved(other!)).toBe(true);
+    expect([await readText(revokedName), await readText(otherName)]).toEqual(["", "late"]);
+  });
+
   test("a token that is not renewed ends its document", async () => {
     const name = randomUUID();
     const reasons: string[] = [];
