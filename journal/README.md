@@ -121,6 +121,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [surrogate-guard.md](decisions/surrogate-guard.md): preventing the split of an emoji instead of repairing it.
 - [yjs-compaction.md](decisions/yjs-compaction.md): compacting Yjs documents in the gateway.
 - [parking.md](decisions/parking.md): checking the base of a Yjs change at the owner, and parking updates that lack a dependency.
+- [hocuspocus.md](decisions/hocuspocus.md): making a Hocuspocus provider's counter mean stored, and broadcasts.
 - [large-yjs-changes.md](decisions/large-yjs-changes.md): changes above the edit limit, and documents at the size limit.
 - [y-websocket-clients.md](decisions/y-websocket-clients.md): serving `y-websocket` clients that cannot be changed.
 - [pending-y-websocket-updates.md](decisions/pending-y-websocket-updates.md): one durable queue for the updates of clients that have left.
