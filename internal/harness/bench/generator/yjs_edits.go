@@ -56,7 +56,11 @@ func (c *yjsClient) countEditsUpTo(clock uint64) int {
 func (c *yjsClient) handleText(client, start, end uint64, now time.Duration) {
 	d := c.member.document
 	author := d.yjsClients[client]
-	if author == nil || author == c { // An echo is no delivery.
+	if author == nil {
+		return
+	}
+	defer author.confirmEdits()
+	if author == c { // An echo is no delivery.
 		return
 	}
 	for _, edit := range author.edits[author.countEditsUpTo(start):author.countEditsUpTo(end)] {
@@ -64,7 +68,6 @@ func (c *yjsClient) handleText(client, start, end uint64, now time.Duration) {
 		checked := author.member.newCheckedEdit(nil, max(edit.scheduled, author.member.openTime))
 		c.member.subscription.measureDelivery(&checked, now)
 	}
-	author.confirmEdits()
 }
 
 func (c *yjsClient) confirmEdits() {
