@@ -36,7 +36,7 @@ type regions struct {
 
 func startRegions(t *testing.T, config launcher.Config) *regions {
 	t.Parallel()
-	config.Map, config.HasRegionLabels = launchertest.SelectSites(t, 7), true
+	config.Map, config.RegionLabels = launchertest.SelectSites(t, 7), launcher.LabelsInFile
 	r := &regions{Cluster: launchertest.Start(t, config), t: t, secret: rand.Text()}
 	for _, node := range r.Nodes() {
 		if config.Map.Sites[node.SiteIndex].Region == "europe" {

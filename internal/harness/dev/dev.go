@@ -87,7 +87,7 @@ func runCluster(ctx context.Context, executable string, options Options, layout 
 		TokenKey: tokenKey,
 		Binary:   binary, Directory: options.Directory, BasePort: options.BasePort,
 		Map: layout.buildMap(), NodeCounts: slices.Repeat([]int{layout.NodesPerSite}, len(layout.Sites)),
-		ArchiveURL: options.ArchiveURL, ArchiveInterval: options.ArchiveInterval, HasRegionLabels: true,
+		ArchiveURL: options.ArchiveURL, ArchiveInterval: options.ArchiveInterval, RegionLabels: launcher.LabelsInFile,
 		OnProgress: func(message string) { fmt.Fprintln(output, message) },
 		OnExit: func(node *launcher.Node, cause error) {
 			if isReady.Load() && ctx.Err() == nil {

@@ -22,6 +22,18 @@ import (
 	nodeconfig "github.com/bivane/fabric/internal/node/config"
 )
 
+// LabelSource says how each node gets its site's region as a label.
+type LabelSource int
+
+// The values of LabelSource.
+const (
+	NoLabels LabelSource = iota
+	// LabelsInFile also makes an archiver keep the documents with its label in the directory archive-REGION.
+	LabelsInFile
+	// LabelsInEnvironment suits any release: 0.3.0 ignores the variable, but refuses the key.
+	LabelsInEnvironment
+)
+
 // Config describes a cluster. Binary, Directory and Map are required.
 type Config struct {
 	// Binary is the path of the bivane executable.
@@ -39,9 +51,7 @@ type Config struct {
 	// FindCentralSite returns the index of the central_site of the nodes of a site. The placement "central" requires it.
 	FindCentralSite func(siteIndex int) int
 	ReplicaCount    int
-	// HasRegionLabels gives each node its site's region as a label, which release 0.3.0 refuses. An archiver then keeps
-	// the documents with that label in the directory archive-REGION.
-	HasRegionLabels bool
+	RegionLabels    LabelSource
 	// ArchiveURL, unless it is empty, makes archivers of the nodes at the sites that IsArchiverSite selects, or of all if that is nil.
 	ArchiveURL      string
 	IsArchiverSite  func(siteIndex int) bool

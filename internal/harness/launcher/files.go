@@ -105,7 +105,7 @@ func (n *Node) writeConfig() error {
 		}
 		values["upgrade_nodes"] = names
 	}
-	if region := c.config.Map.Sites[n.SiteIndex].Region; c.config.HasRegionLabels && region != "" {
+	if region := c.config.Map.Sites[n.SiteIndex].Region; c.config.RegionLabels == LabelsInFile && region != "" {
 		values["labels"] = []string{region}
 	}
 	if c.config.Placement != "" {
@@ -116,7 +116,7 @@ func (n *Node) writeConfig() error {
 	}
 	if n.isArchiver() {
 		values["archive_url"] = c.config.ArchiveURL
-		if region := c.config.Map.Sites[n.SiteIndex].Region; c.config.HasRegionLabels && region != "" {
+		if region := c.config.Map.Sites[n.SiteIndex].Region; c.config.RegionLabels == LabelsInFile && region != "" {
 			directory := objectstore.FormatDirectoryURL(filepath.Join(c.config.Directory, "archive-"+region))
 			values["residency_archive_urls"] = []string{region + "=" + directory}
 		}

@@ -89,6 +89,9 @@ func (n *Node) Start() error {
 	}
 	p.command.Stdout, p.command.Stderr = log, log
 	p.command.Env, p.command.SysProcAttr = n.cluster.buildEnvironment(), BuildProcessAttributes()
+	if c := &n.cluster.config; c.RegionLabels == LabelsInEnvironment {
+		p.command.Env = append(p.command.Env, "BIVANE_LABELS="+c.Map.Sites[n.SiteIndex].Region)
+	}
 	if err := p.command.Start(); err != nil {
 		return fmt.Errorf("start node %s: %w", n.Name, err)
 	}

@@ -62,8 +62,8 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 		environment = append(environment, fmt.Sprint("BIVANE_MEMORY_MB=", r.MemoryMB))
 	}
 	r.cluster, err = launcher.New(launcher.Config{
-		HasRegionLabels: true,
-		Binary:          r.NodeBinary, Directory: directory, Map: r.plan.Map, NodeCounts: r.plan.NodeCounts,
+		RegionLabels: launcher.LabelsInEnvironment,
+		Binary:       r.NodeBinary, Directory: directory, Map: r.plan.Map, NodeCounts: r.plan.NodeCounts,
 		Jitter: topology.Jitter, NodeMbit: topology.NodeMbit, EmulateDisk: r.Disk == DiskEmulated,
 		TCP:       emulation.TCP{Loss: topology.Loss, CongestionControl: emulation.CongestionControl(topology.CongestionControl)},
 		Placement: placement, FindCentralSite: findCentralSite, ReplicaCount: r.ReplicaCount, BasePort: basePort,
