@@ -25,7 +25,7 @@ type Content struct {
 // ReadSnapshot returns the part with the byte at offset of the snapshot at a log index. It returns nil
 // unless that is the applied snapshot.
 func (c *Content) ReadSnapshot(index uint64, offset int) (*wire.Page, *wire.Fragment) {
-	if index != c.state.SnapshotIndex {
+	if index != c.state.SnapshotIndex || offset > 0 && uint64(offset) >= c.state.SnapshotBytes {
 		return nil, nil
 	}
 	_, command := c.readCommand(index)

@@ -17,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/discovery"
+	"github.com/bivane/fabric/internal/gateway/download"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/native"
 	"github.com/bivane/fabric/internal/gateway/origin"
@@ -119,15 +120,17 @@ func New(config Config) (*Gateway, error) {
 	})
 	g.yjs.StartReleaser()
 	g.hocuspocus = hocuspocus.New(hocuspocus.Config{Rooms: g.yjs, Hub: g.hub, Gate: config.Gate, CheckHealth: g.checkHealth, CountError: countError})
+	downloads := download.Source{Service: config.Service, Gate: config.Gate, ClusterVersion: config.ClusterVersion}
 	g.documents = httpapi.New(httpapi.Config{
 		Yjs: g.compaction, Service: g.compaction.ClientService(), Verifier: config.Verifier, Gate: config.Gate, CountError: countError,
-		IsStopping: g.shuttingDown.Load,
+		IsStopping: g.shuttingDown.Load, Downloads: downloads,
 	})
 	g.native = native.New(native.Config{
 		Service: g.compaction.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,
 		Gate: config.Gate, Sites: config.Sites, CheckHealth: g.checkHealth, CountError: countError,
 		Yjs: g.compaction, YjsMerger: g.compaction, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled, IsSlow: config.IsSlowerThanSite,
 		Watcher:        config.Watcher,
+		Downloads:      downloads,
 		ClusterVersion: config.ClusterVersion,
 	})
 	registerStandbyMetric(config.Registerer, g.native.CountStandbys)

@@ -1,15 +1,25 @@
 package gateway_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 const stalledBytes = 40 << 20
@@ -51,11 +61,91 @@ func TestStalledDownloadsDoNotExcludeASmallerDocument(t *testing.T) {
 	}
 }
 
-func TestStalledDownloadsDoNotExcludeAnother(t *testing.T) {
-	var symptom error
-	if status := readBesideStalledDownloads(t, 4, stalledBytes); status != http.StatusOK {
-		require.Equal(t, http.StatusTooManyRequests, status)
-		symptom = fmt.Errorf("the read got status %d", status)
+// rangeFixture has a memory budget that holds few of its snapshots.
+type rangeFixture struct {
+	*fixture
+	loop     *capacitytest.Loop
+	snapshot []byte
+	// isReplaced makes every range fail.
+	isReplaced atomic.Bool
+}
+
+func startRangeFixture(t *testing.T, snapshotBytes int) *rangeFixture {
+	t.Parallel()
+	loop, clusterVersion := capacitytest.NewLoop(), &version.Gate{}
+	clusterVersion.Finalize()
+	loop.SetMemory(128<<20, 0)
+	t.Cleanup(func() {
+		require.Eventually(t, func() bool { return loop.GetReservedBytes(admission.Read) == 0 }, testTimeout, time.Millisecond)
+	})
+	f := &rangeFixture{fixture: startGateway(t, gateway.Config{Gate: loop.Gate, ClusterVersion: clusterVersion}), loop: loop, snapshot: make([]byte, snapshotBytes)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(f.snapshot)
+	f.service.SetInterceptor(func(_ string, request *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+		switch read := request.GetReadRange(); {
+		case read == nil:
+			snapshot, edit := &wire.Snapshot{Seq: 1, Data: bytes.Clone(f.snapshot)}, &wire.Edit{Seq: 2, Data: []byte("edit")}
+			done(&wire.Response{Page: &wire.Page{Seq: 2, HistoryId: 1, SnapshotIndex: 7, Snapshot: snapshot, Edits: []*wire.Edit{edit}}})
+		case f.isReplaced.Load() || read.SnapshotIndex != 7:
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, "the snapshot has been replaced"))
+		default:
+			done(&wire.Response{RangeData: f.snapshot[read.Offset:min(int(read.Offset)+service.RangeBytes, snapshotBytes)]})
+		}
+	})
+	return f
+}
+
+// startDownloads returns responses whose bodies are unread.
+func (f *rangeFixture) startDownloads(count int) (responses []*http.Response) {
+	client := &http.Client{Transport: &http.Transport{DisableCompression: true}}
+	for index := range count {
+		response, err := client.Get(fmt.Sprint(f.URL, "/v1/docs/large", index))
+		require.NoError(f.t, err)
+		f.t.Cleanup(func() { response.Body.Close() })
+		require.Equal(f.t, http.StatusOK, response.StatusCode, "download %d", index)
+		responses = append(responses, response)
 	}
-	knownbug.ExpectFailure(t, symptom)
+	return responses
+}
+
+func TestStalledDownloadsDoNotExcludeAnother(t *testing.T) {
+	for name, snapshotBytes := range map[string]int{"shared encoding": 7<<20 + 1, "streamed": 24<<20 + 1} {
+		t.Run(name, func(t *testing.T) {
+			f := startRangeFixture(t, snapshotBytes)
+			responses := f.startDownloads(10)
+
+			reader, err := client.New(client.Config{URLs: []string{f.URL}})
+			require.NoError(t, err)
+			defer reader.Close()
+			page, err := reader.Read(t.Context(), "notes", client.ReadOptions{})
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(f.snapshot, page.Snapshot.Data))
+			require.Equal(t, "edit", string(page.Edits[0].Data))
+
+			var body struct {
+				Snapshot struct{ Data []byte }
+				Edits    []struct{ Data []byte }
+			}
+			require.NoError(t, json.NewDecoder(responses[len(responses)-1].Body).Decode(&body))
+			require.True(t, bytes.Equal(f.snapshot, body.Snapshot.Data))
+			require.Equal(t, "edit", string(body.Edits[0].Data))
+		})
+	}
+}
+
+func TestOnlyADownloadThatHoldsItsSnapshotOutlastsAReplacement(t *testing.T) {
+	f := startRangeFixture(t, 24<<20)
+	f.loop.SetMemory(256<<20, 0)
+	responses := f.startDownloads(2)
+	f.isReplaced.Store(true)
+
+	s := f.dialSocket()
+	s.sendMessages(`id: 1 request {document_id: "notes" read {}}`)
+	received, _ := io.ReadAll(s) // The node closes the connection.
+	require.Less(t, len(received), len(f.snapshot))
+
+	_, err := io.ReadAll(responses[1].Body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	body, err := io.ReadAll(responses[0].Body)
+	require.NoError(t, err)
+	require.True(t, json.Valid(body))
 }

@@ -324,6 +324,7 @@ type Request struct {
 	//	*Request_ListDocuments
 	//	*Request_ReadChanges
 	//	*Request_HistoryRead
+	//	*Request_ReadRange
 	//	*Request_Revoke
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -662,6 +663,15 @@ func (x *Request) GetHistoryRead() *HistoryRead {
 	return nil
 }
 
+func (x *Request) GetReadRange() *ReadRange {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReadRange); ok {
+			return x.ReadRange
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetRevoke() *Revoke {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_Revoke); ok {
@@ -747,6 +757,10 @@ type Request_HistoryRead struct {
 	HistoryRead *HistoryRead `protobuf:"bytes,340,opt,name=history_read,json=historyRead,proto3,oneof"`
 }
 
+type Request_ReadRange struct {
+	ReadRange *ReadRange `protobuf:"bytes,481,opt,name=read_range,json=readRange,proto3,oneof"`
+}
+
 type Request_Revoke struct {
 	Revoke *Revoke `protobuf:"bytes,520,opt,name=revoke,proto3,oneof"`
 }
@@ -786,6 +800,8 @@ func (*Request_ListDocuments) isRequest_Operation() {}
 func (*Request_ReadChanges) isRequest_Operation() {}
 
 func (*Request_HistoryRead) isRequest_Operation() {}
+
+func (*Request_ReadRange) isRequest_Operation() {}
 
 func (*Request_Revoke) isRequest_Operation() {}
 
@@ -3425,7 +3441,9 @@ type Response struct {
 	// Set if the request was slow at the responder.
 	Timing *Timing `protobuf:"bytes,480,opt,name=timing,proto3" json:"timing,omitempty"`
 	// For Request.accepts_interim: the read is confirmed, and its real response follows. No other field is set.
-	IsInterim     bool `protobuf:"varint,481,opt,name=is_interim,json=isInterim,proto3" json:"is_interim,omitempty"`
+	IsInterim bool `protobuf:"varint,481,opt,name=is_interim,json=isInterim,proto3" json:"is_interim,omitempty"`
+	// For ReadRange.
+	RangeData     []byte `protobuf:"bytes,482,opt,name=range_data,json=rangeData,proto3" json:"range_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3712,6 +3730,75 @@ func (x *Response) GetIsInterim() bool {
 	return false
 }
 
+func (x *Response) GetRangeData() []byte {
+	if x != nil {
+		return x.RangeData
+	}
+	return nil
+}
+
+// Reads up to service.RangeBytes of a snapshot that an earlier read has returned. It needs Request.history_id and no
+// confirmation. It fails with ERROR_CODE_EXPECTED_SEQ_MISMATCH if the snapshot has been replaced. Cluster version 5.
+type ReadRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotIndex uint64                 `protobuf:"varint,1,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	SnapshotSeq   uint64                 `protobuf:"varint,2,opt,name=snapshot_seq,json=snapshotSeq,proto3" json:"snapshot_seq,omitempty"`
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRange) Reset() {
+	*x = ReadRange{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRange) ProtoMessage() {}
+
+func (x *ReadRange) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRange.ProtoReflect.Descriptor instead.
+func (*ReadRange) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ReadRange) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *ReadRange) GetSnapshotSeq() uint64 {
+	if x != nil {
+		return x.SnapshotSeq
+	}
+	return 0
+}
+
+func (x *ReadRange) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 // Where a request has spent its time.
 type Timing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3725,7 +3812,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3824,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3837,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Timing) GetRoute() []string {
@@ -3783,7 +3870,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3882,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3895,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -3869,7 +3956,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3968,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3981,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -3950,7 +4037,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4049,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4062,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -4024,7 +4111,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +4123,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +4136,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -4162,7 +4249,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4174,7 +4261,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4187,7 +4274,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -4261,7 +4348,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4360,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4373,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -4391,7 +4478,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4403,7 +4490,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4416,7 +4503,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -4495,7 +4582,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4507,7 +4594,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4520,7 +4607,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -4576,7 +4663,7 @@ type VerifiedShardCommand_Update struct {
 
 func (x *VerifiedShardCommand_Update) Reset() {
 	*x = VerifiedShardCommand_Update{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4675,7 @@ func (x *VerifiedShardCommand_Update) String() string {
 func (*VerifiedShardCommand_Update) ProtoMessage() {}
 
 func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4709,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\x91\x0e\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xce\x0e\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -4671,7 +4758,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tsummarize\x18\xfd\x02 \x01(\v2\x19.bivane.wire.v1.SummarizeH\x00R\tsummarize\x12G\n" +
 	"\x0elist_documents\x18\xfe\x02 \x01(\v2\x1d.bivane.wire.v1.ListDocumentsH\x00R\rlistDocuments\x12A\n" +
 	"\fread_changes\x18\xff\x02 \x01(\v2\x1b.bivane.wire.v1.ReadChangesH\x00R\vreadChanges\x12A\n" +
-	"\fhistory_read\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryReadH\x00R\vhistoryRead\x121\n" +
+	"\fhistory_read\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryReadH\x00R\vhistoryRead\x12;\n" +
+	"\n" +
+	"read_range\x18\xe1\x03 \x01(\v2\x19.bivane.wire.v1.ReadRangeH\x00R\treadRange\x121\n" +
 	"\x06revoke\x18\x88\x04 \x01(\v2\x16.bivane.wire.v1.RevokeH\x00R\x06revokeB\v\n" +
 	"\toperation\"B\n" +
 	"\tResidency\x12\x14\n" +
@@ -4895,7 +4984,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\x95\f\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xb5\f\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -4944,7 +5033,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tresidency\x18\xf4\x03 \x01(\tR\tresidency\x12/\n" +
 	"\x06timing\x18\xe0\x03 \x01(\v2\x16.bivane.wire.v1.TimingR\x06timing\x12\x1e\n" +
 	"\n" +
-	"is_interim\x18\xe1\x03 \x01(\bR\tisInterim\"9\n" +
+	"is_interim\x18\xe1\x03 \x01(\bR\tisInterim\x12\x1e\n" +
+	"\n" +
+	"range_data\x18\xe2\x03 \x01(\fR\trangeData\"m\n" +
+	"\tReadRange\x12%\n" +
+	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x12!\n" +
+	"\fsnapshot_seq\x18\x02 \x01(\x04R\vsnapshotSeq\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"9\n" +
 	"\x06Timing\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\tR\x05route\x12\x19\n" +
 	"\bstage_ms\x18\x02 \x03(\rR\astageMs\"\xa0\x01\n" +
@@ -5086,7 +5181,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),                   // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),                      // 1: bivane.wire.v1.ErrorCode
@@ -5128,25 +5223,26 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*DocumentPart)(nil),                // 37: bivane.wire.v1.DocumentPart
 	(*Restore)(nil),                     // 38: bivane.wire.v1.Restore
 	(*Response)(nil),                    // 39: bivane.wire.v1.Response
-	(*Timing)(nil),                      // 40: bivane.wire.v1.Timing
-	(*Ack)(nil),                         // 41: bivane.wire.v1.Ack
-	(*Edit)(nil),                        // 42: bivane.wire.v1.Edit
-	(*Ancestor)(nil),                    // 43: bivane.wire.v1.Ancestor
-	(*Page)(nil),                        // 44: bivane.wire.v1.Page
-	(*Location)(nil),                    // 45: bivane.wire.v1.Location
-	(*Error)(nil),                       // 46: bivane.wire.v1.Error
-	(*Interest)(nil),                    // 47: bivane.wire.v1.Interest
-	(*Delivery)(nil),                    // 48: bivane.wire.v1.Delivery
-	(*VerifiedShardCommand_Update)(nil), // 49: bivane.wire.v1.VerifiedShardCommand.Update
-	(*PublishSummaries)(nil),            // 50: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),                   // 51: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),               // 52: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),                 // 53: bivane.wire.v1.ReadChanges
-	(*Node)(nil),                        // 54: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),                 // 55: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),                      // 56: bivane.wire.v1.Record
-	(*Summary)(nil),                     // 57: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),                 // 58: bivane.wire.v1.SummaryPage
+	(*ReadRange)(nil),                   // 40: bivane.wire.v1.ReadRange
+	(*Timing)(nil),                      // 41: bivane.wire.v1.Timing
+	(*Ack)(nil),                         // 42: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 43: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 44: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 45: bivane.wire.v1.Page
+	(*Location)(nil),                    // 46: bivane.wire.v1.Location
+	(*Error)(nil),                       // 47: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 48: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 49: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 50: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 51: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 52: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 53: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 54: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 55: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 56: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 57: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 58: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 59: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	4,  // 0: bivane.wire.v1.Request.residency:type_name -> bivane.wire.v1.Residency
@@ -5163,69 +5259,70 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	33, // 11: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
 	38, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
 	26, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	50, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	51, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	52, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	53, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	51, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	52, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	53, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	54, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
 	13, // 18: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
-	5,  // 19: bivane.wire.v1.Request.revoke:type_name -> bivane.wire.v1.Revoke
-	3,  // 20: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
-	11, // 21: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	10, // 22: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
-	8,  // 23: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
-	20, // 24: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	47, // 25: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	16, // 26: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	35, // 27: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	43, // 28: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
-	44, // 29: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	17, // 30: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	46, // 31: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	21, // 32: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	20, // 33: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	54, // 34: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	55, // 35: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	55, // 36: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	55, // 37: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	56, // 38: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	57, // 39: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
-	28, // 40: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
-	49, // 41: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
-	32, // 42: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	55, // 43: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	36, // 44: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	19, // 45: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	42, // 46: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	9,  // 47: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	37, // 48: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	46, // 49: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	56, // 50: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	41, // 51: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	44, // 52: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	45, // 53: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	56, // 54: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	17, // 55: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	34, // 56: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	36, // 57: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	35, // 58: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	9,  // 59: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	58, // 60: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
-	14, // 61: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
-	15, // 62: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
-	40, // 63: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
-	19, // 64: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	42, // 65: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	56, // 66: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 67: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 68: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 69: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	44, // 70: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	46, // 71: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	40, // 19: bivane.wire.v1.Request.read_range:type_name -> bivane.wire.v1.ReadRange
+	5,  // 20: bivane.wire.v1.Request.revoke:type_name -> bivane.wire.v1.Revoke
+	3,  // 21: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
+	11, // 22: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	10, // 23: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
+	8,  // 24: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
+	20, // 25: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
+	48, // 26: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	16, // 27: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	35, // 28: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	44, // 29: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
+	45, // 30: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	17, // 31: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	47, // 32: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	21, // 33: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	20, // 34: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
+	55, // 35: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	56, // 36: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	56, // 37: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	56, // 38: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	57, // 39: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	58, // 40: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	28, // 41: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
+	50, // 42: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	32, // 43: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	56, // 44: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	36, // 45: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	19, // 46: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	43, // 47: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	9,  // 48: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	37, // 49: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	47, // 50: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	57, // 51: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	42, // 52: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	45, // 53: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	46, // 54: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	57, // 55: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	17, // 56: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	34, // 57: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	36, // 58: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	35, // 59: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	9,  // 60: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	59, // 61: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	14, // 62: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
+	15, // 63: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
+	41, // 64: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
+	19, // 65: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	43, // 66: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	57, // 67: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 68: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 69: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 70: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	45, // 71: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	47, // 72: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -5254,6 +5351,7 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_ListDocuments)(nil),
 		(*Request_ReadChanges)(nil),
 		(*Request_HistoryRead)(nil),
+		(*Request_ReadRange)(nil),
 		(*Request_Revoke)(nil),
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[4].OneofWrappers = []any{}
@@ -5263,15 +5361,15 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[11].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[32].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[33].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[41].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[44].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[42].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -194,6 +194,16 @@ func (g *Gate) HoldCachedBuffers(buffers ...[]byte) (hadRoom bool) {
 	return addedBytes == 0 || g.reserveOutput(addedBytes, max(0, getPageHeadroom(addedBytes)-min(addedBytes, g.GetCachedBytes())))
 }
 
+// CanHoldBesideDocument reports whether HoldCachedBuffers of buffer would add nothing, or would leave the memory
+// for the cache to load a document of any size.
+func (g *Gate) CanHoldBesideDocument(buffer []byte) bool {
+	g.mutex.Lock()
+	isHeld := g.holderCounts[bufferID{&buffer[0], len(buffer)}] > 0
+	g.mutex.Unlock()
+	freeBytes := g.GetFreeBytes(admission.Read) + g.GetCachedBytes() - len(buffer)
+	return isHeld || freeBytes >= service.MaxDocumentBytes+getHeadroom(protocol.MaxEditBytes)
+}
+
 // ReleaseBuffers ends a HoldBuffers, a HoldPageBuffers or a HoldCachedBuffers.
 func (g *Gate) ReleaseBuffers(buffers ...[]byte) { g.ReleaseOutput(g.countHolder(buffers, -1)) }
 

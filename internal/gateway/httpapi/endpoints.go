@@ -154,7 +154,7 @@ func (c *call) readDocument() *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	body := pageBody{response.Page, after}
+	body := pageBody{page: response.Page, after: after}
 	if pagememo.IsLarge(body.page) || c.stream != nil {
 		return c.writeLargePage(body)
 	}

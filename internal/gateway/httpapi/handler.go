@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/convert"
+	"github.com/bivane/fabric/internal/gateway/download"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
@@ -28,6 +29,7 @@ type Config struct {
 	Gate       *capacity.Gate
 	CountError func(*protocol.Error)
 	Yjs        Yjs
+	Downloads  download.Source
 	// IsStopping reports that the node waits for its requests to end.
 	IsStopping func() bool
 }

@@ -8,7 +8,9 @@ import (
 	"strconv"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/download"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -24,10 +26,23 @@ const (
 func (c *call) writeLargePage(body pageBody) *protocol.Error {
 	worker := c.config.Gate.NewWorker(admission.Read)
 	worker.Yield()
-	if pagememo.CountDataBytes(body.page) > maxSharedBytes || c.stream != nil {
-		return c.streamPage(body, worker)
+	downloads := c.config.Downloads
+	if !downloads.MustDetach(body.page) {
+		write := c.writeSharedPage
+		if pagememo.CountDataBytes(body.page) > maxSharedBytes || c.stream != nil {
+			write = c.streamPage
+		}
+		if failure := write(body, worker); failure != capacity.ErrNoMemory || !downloads.CanDetach(body.page) {
+			return failure
+		}
 	}
-	return c.writeSharedPage(body, worker)
+	body.detached = downloads.Detach(c.request.Context(), c.target.DocumentID, c.target.Tenant, body.page)
+	body.page.Snapshot = &wire.Snapshot{Seq: body.detached.Seq}
+	defer c.config.Gate.ReleaseOutput(download.MemoryBytes)
+	if !c.config.Gate.ReserveOutput(download.MemoryBytes) {
+		return capacity.ErrNoMemory
+	}
+	return c.streamPage(body, worker)
 }
 
 func (c *call) streamPage(body pageBody, worker *capacity.Worker) *protocol.Error {
@@ -43,7 +58,9 @@ func (c *call) streamPage(body pageBody, worker *capacity.Worker) *protocol.Erro
 		return capacity.ErrNoMemory
 	}
 	stream := c.openStream()
-	body.writeJSON(worker.WrapWriter(stream))
+	if failure := body.writeJSON(worker.WrapWriter(stream)); failure != nil {
+		return failure
+	}
 	stream.finishBody()
 	return nil
 }

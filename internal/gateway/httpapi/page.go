@@ -14,6 +14,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/download"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
 )
 
@@ -27,6 +28,8 @@ var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, chu
 type pageBody struct {
 	page  *wire.Page
 	after uint64
+	// detached, unless it is nil, has the data of the page's snapshot.
+	detached *download.Snapshot
 }
 
 // visitParts passes on the body in order: the runs of the page, and the text around them.
@@ -52,16 +55,34 @@ func (b pageBody) visitParts(visitText func(string), visitRun func(pagememo.Run)
 	visitText(`],"more":` + strconv.FormatBool(endSeq < page.Seq) + "}\n")
 }
 
-// writeJSON encodes the body while it writes it.
-func (b pageBody) writeJSON(destination io.Writer) {
+// writeJSON encodes the body while it writes it. After a failure to read the snapshot, the JSON is incomplete.
+func (b pageBody) writeJSON(destination io.Writer) (failure *protocol.Error) {
 	writeBuffered(destination, func(output *bufio.Writer) {
-		b.visitParts(func(text string) { _, _ = output.WriteString(text) }, func(run pagememo.Run) { writeRun(output, run) })
+		b.visitParts(func(text string) { _, _ = output.WriteString(text) }, func(run pagememo.Run) {
+			if run.Snapshot == nil || b.detached == nil {
+				writeRun(output, run)
+			} else if failure = writeDetached(output, b.detached); failure != nil {
+				output.Reset(io.Discard)
+			}
+		})
 	})
+	return failure
+}
+
+func writeDetached(output *bufio.Writer, snapshot *download.Snapshot) *protocol.Error {
+	fmt.Fprintf(output, `{"seq":%d,"data":"`, snapshot.Seq)
+	encoder := base64.NewEncoder(base64.StdEncoding, output)
+	if _, err := io.Copy(encoder, snapshot); err != nil {
+		return protocol.NewError(protocol.CodeUnavailable, "the download of the snapshot has failed: %v", err)
+	}
+	_ = encoder.Close()
+	_, _ = output.WriteString(`"}`)
+	return nil
 }
 
 func (c *call) writeSmallPage(body pageBody) {
 	writeHeader(c.response, http.StatusOK)
-	body.writeJSON(c.response)
+	_ = body.writeJSON(c.response) // Only a detached snapshot can fail.
 }
 
 func writeBuffered(destination io.Writer, write func(*bufio.Writer)) {

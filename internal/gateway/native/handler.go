@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/discovery"
+	"github.com/bivane/fabric/internal/gateway/download"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/gateway/problem"
@@ -43,6 +44,7 @@ var heartbeat = protocol.AppendToFrame(nil, &protocol.ServerMessage{Body: &proto
 
 // Config holds the dependencies of a Handler.
 type Config struct {
+	Downloads  download.Source
 	Service    service.Service
 	Verifier   *auth.Verifier
 	Hub        *socket.Hub

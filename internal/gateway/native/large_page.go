@@ -9,7 +9,9 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/convert"
+	"github.com/bivane/fabric/internal/gateway/download"
 	"github.com/bivane/fabric/internal/gateway/pagememo"
+	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -31,7 +33,12 @@ type parts [][]byte
 
 // encodeField returns a field that holds the concatenation of content.
 func encodeField(number protowire.Number, content parts) parts {
-	sizeBytes := 0
+	return encodeFieldStart(number, content, 0)
+}
+
+// encodeFieldStart is encodeField for a field whose last tailBytes follow separately.
+func encodeFieldStart(number protowire.Number, content parts, tailBytes int) parts {
+	sizeBytes := tailBytes
 	for _, part := range content {
 		sizeBytes += len(part)
 	}
@@ -63,9 +70,39 @@ func encodeRun(run pagememo.Run) (fields parts) {
 	}
 }
 
-// sendLargePage sends the ServerMessage with id whose body is the result of encodeBody for the encoding of
-// page. It waits for CPU time, so it must not run on the event loop.
-func (c *connection) sendLargePage(id uint32, page *wire.Page, encodeBody func(page parts) parts) *protocol.Error {
+// pageDownload says where a large page goes.
+type pageDownload struct {
+	id         uint32
+	documentID string
+	tenant     admission.Tenant
+	// response is nil for the page of a session.
+	response *protocol.Response
+}
+
+// encodeFrame returns the start of the frame whose page has content, and then tailBytes more.
+func (d pageDownload) encodeFrame(page *wire.Page, content parts, tailBytes int) parts {
+	body := encodeWithFields(convert.Page(page.CopyHeader(nil)), content)
+	if d.response == nil {
+		body = encodeFieldStart(pageField, body, tailBytes)
+	} else {
+		body = encodeFieldStart(responseField, encodeWithFields(d.response, encodeFieldStart(responsePageField, body, tailBytes)), tailBytes)
+	}
+	return encodeFieldStart(messagesField, encodeWithFields(&protocol.ServerMessage{Id: d.id}, body), tailBytes)
+}
+
+// sendLargePage waits for CPU time, so it must not run on the event loop.
+func (c *connection) sendLargePage(target pageDownload, page *wire.Page) *protocol.Error {
+	downloads := c.config.Downloads
+	if !downloads.MustDetach(page) {
+		if failure := c.sendContent(target, page, nil); failure == nil || !downloads.CanDetach(page) {
+			return failure
+		}
+	}
+	return c.sendContent(target, page.CopyHeader(page.Edits), downloads.Detach(c.socket.Context(), target.documentID, target.tenant, page))
+}
+
+// sendContent sends page, and as its last field detached, unless that is nil.
+func (c *connection) sendContent(target pageDownload, page *wire.Page, detached *download.Snapshot) *protocol.Error {
 	var content parts
 	worker := c.config.Gate.NewWorker(admission.Read)
 	for run := range pagememo.ListRuns(page) {
@@ -76,27 +113,33 @@ func (c *connection) sendLargePage(id uint32, page *wire.Page, encodeBody func(p
 	if !c.config.Gate.HoldCachedBuffers(content...) {
 		return capacity.ErrNoMemory
 	}
-	body := encodeBody(encodeWithFields(convert.Page(page.CopyHeader(nil)), content))
-	c.socket.Send(encodeField(messagesField, encodeWithFields(&protocol.ServerMessage{Id: id}, body))...)
+	if detached == nil {
+		c.socket.Send(target.encodeFrame(page, content, 0)...)
+		return nil
+	}
+	defer c.config.Gate.ReleaseOutput(download.MemoryBytes)
+	if !c.config.Gate.ReserveOutput(download.MemoryBytes) {
+		return capacity.ErrNoMemory
+	}
+	tail := socket.Tail{Reader: detached, SizeBytes: detached.SizeBytes, MemoryBytes: download.MemoryBytes}
+	snapshot := encodeWithFields(&protocol.Snapshot{Seq: detached.Seq}, encodeFieldStart(snapshotDataField, nil, tail.SizeBytes))
+	c.socket.SendWithTail(target.encodeFrame(page, append(content, encodeFieldStart(snapshotField, snapshot, tail.SizeBytes)...), tail.SizeBytes), tail)
 	return nil
 }
 
 // deliverLargePage runs while the subscription is paused, and then resumes it.
 func (s *session) deliverLargePage(page *wire.Page) {
 	c := s.connection
-	if failure := c.sendLargePage(s.id, page, func(page parts) parts { return encodeField(pageField, page) }); failure != nil {
+	if failure := c.sendLargePage(pageDownload{id: s.id, documentID: s.documentID, tenant: s.tenant}, page); failure != nil {
 		c.withSession(s.id, func(*session) { s.endSession(failure) })
 	} else if !c.pauseIfCongested(s) {
 		c.withSession(s.id, func(*session) { s.handle.Resume() })
 	}
 }
 
-// sendLargeResponse sends response with page.
-func (c *connection) sendLargeResponse(id uint32, response *protocol.Response, page *wire.Page) {
-	failure := c.sendLargePage(id, page, func(page parts) parts {
-		return encodeField(responseField, encodeWithFields(response, encodeField(responsePageField, page)))
-	})
-	if failure != nil {
-		c.sendResponse(id, &protocol.Response{Error: failure})
+// sendLargeResponse sends the response of target with page.
+func (c *connection) sendLargeResponse(target pageDownload, page *wire.Page) {
+	if failure := c.sendLargePage(target, page); failure != nil {
+		c.sendResponse(target.id, &protocol.Response{Error: failure})
 	}
 }

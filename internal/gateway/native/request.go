@@ -56,13 +56,14 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) {
 		return
 	}
 	converted.SetElapsed(c.socket.GetInputWait())
+	target := pageDownload{id: id, documentID: request.DocumentId, tenant: admission.Tenant(converted.Tenant)}
 	converted.AcceptsInterim = request.GetRead() != nil
 	c.startRequest(id, func(finish func()) {
 		var notices *progressNotices
 		c.config.Service.Submit(request.DocumentId, converted, func(response *wire.Response) {
 			if !response.IsInterim {
 				notices.stop()
-				c.answerRequest(id, response, finish)
+				c.answerRequest(target, response, finish)
 			} else if notices == nil {
 				notices = c.startProgressNotices(id, 0)
 			}
@@ -102,7 +103,7 @@ func (c *connection) startRequest(id uint32, start func(finish func())) {
 	})
 }
 
-func (c *connection) answerRequest(id uint32, response *wire.Response, finish func()) {
+func (c *connection) answerRequest(target pageDownload, response *wire.Response, finish func()) {
 	converted := &protocol.Response{
 		Error:       problem.FromWire(response.Error),
 		Route:       convert.Route(response.ForwardCount, response.LookupHops, response.RedirectCount),
@@ -121,12 +122,13 @@ func (c *connection) answerRequest(id uint32, response *wire.Response, finish fu
 	if page := response.Page; pagememo.IsLarge(page) {
 		go func() {
 			defer finish()
-			c.sendLargeResponse(id, converted, page)
+			target.response = converted
+			c.sendLargeResponse(target, page)
 		}()
 		return
 	}
 	converted.Page = convert.Page(response.Page)
-	c.sendResponse(id, converted)
+	c.sendResponse(target.id, converted)
 	finish()
 }
 

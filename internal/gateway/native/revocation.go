@@ -18,6 +18,6 @@ func (c *connection) handleRevoke(id uint32, request *protocol.Request) {
 	}
 	converted := convert.NewRevokeRequest(subject, grant)
 	c.startRequest(id, func(finish func()) {
-		c.config.Service.Submit(request.DocumentId, converted, func(response *wire.Response) { c.answerRequest(id, response, finish) })
+		c.config.Service.Submit(request.DocumentId, converted, func(response *wire.Response) { c.answerRequest(pageDownload{id: id}, response, finish) })
 	})
 }

@@ -38,10 +38,16 @@ func (c *Conn) enqueueFrame(opCode ws.OpCode, parts [][]byte) bool {
 		go c.closeSocket()
 		return false
 	}
-	if c.drained == nil && (!hadRoom || c.queuedBytes > congestedBytes) {
-		c.drained, c.drainedBytes = make(chan struct{}), min(c.queuedBytes, congestedBytes)/2
+	if !hadRoom || c.queuedBytes > congestedBytes {
+		c.markCongested()
 	}
 	return true
+}
+
+func (c *Conn) markCongested() {
+	if c.drained == nil {
+		c.drained, c.drainedBytes = make(chan struct{}), min(c.queuedBytes, congestedBytes)/2
+	}
 }
 
 // addToQueue reports whether the memory budget had room for the message.

@@ -3,6 +3,7 @@ package socket
 import (
 	"bufio"
 	"cmp"
+	"io"
 	"sync"
 
 	"github.com/gobwas/ws"
@@ -32,6 +33,8 @@ type queue struct {
 	// shared holds the parts of at least minSharedBytes, which have sharedBytes together.
 	shared      [][]byte
 	sharedBytes int
+	// tails has the reader of each segment with tailBytes that is not written yet.
+	tails []io.Reader
 	// header is scratch space for writeFrames.
 	header [ws.MaxHeaderSize]byte
 }
@@ -41,7 +44,11 @@ type segment struct {
 	data []byte
 	// opCode is set on the last segment of a message, and is ws.OpContinuation on the others.
 	opCode ws.OpCode
+	// tailBytes follow data, and come from queue.tails.
+	tailBytes int32
 }
+
+func (s segment) getSize() int64 { return int64(len(s.data)) + int64(s.tailBytes) }
 
 // addMessage adds the concatenation of parts, at least one.
 func (q *queue) addMessage(opCode ws.OpCode, parts [][]byte) {
@@ -61,7 +68,9 @@ func (q *queue) addMessage(opCode ws.OpCode, parts [][]byte) {
 func (q *queue) writeFrames(output *bufio.Writer, options *Options) error {
 	for segments := q.segments; len(segments) > 0; {
 		count, header := measureFrame(segments, options.Coalesce)
-		q.writeParts(output, header, segments[:count], cmp.Or(int64(options.PartBytes), header.Length))
+		if err := q.writeParts(output, header, segments[:count], cmp.Or(int64(options.PartBytes), header.Length)); err != nil {
+			return err
+		}
 		segments = segments[count:]
 	}
 	return output.Flush()
@@ -69,7 +78,7 @@ func (q *queue) writeFrames(output *bufio.Writer, options *Options) error {
 
 // writeParts consumes segments, and writes them as messages of up to partBytes. A bufio.Writer keeps its
 // first error, and Flush returns it.
-func (q *queue) writeParts(output *bufio.Writer, header ws.Header, segments []segment, partBytes int64) {
+func (q *queue) writeParts(output *bufio.Writer, header ws.Header, segments []segment, partBytes int64) error {
 	for remainingBytes := header.Length; ; {
 		header.Length = min(remainingBytes, partBytes)
 		_ = ws.WriteHeaderBuffer(output, header, q.header[:])
@@ -78,22 +87,37 @@ func (q *queue) writeParts(output *bufio.Writer, header ws.Header, segments []se
 			_, _ = output.Write(segments[0].data[:count])
 			missingBytes -= count
 			segments[0].data = segments[0].data[count:]
-			if len(segments[0].data) == 0 {
+			if count = min(missingBytes, int(segments[0].tailBytes)); count > 0 {
+				if err := q.writeTail(output, &segments[0], count); err != nil {
+					return err
+				}
+				missingBytes -= count
+			}
+			if segments[0].getSize() == 0 {
 				segments = segments[1:]
 			}
 		}
 		remainingBytes -= header.Length
 		if remainingBytes == 0 {
-			return
+			return nil
 		}
 	}
+}
+
+// writeTail writes the next sizeBytes of the tail of written.
+func (q *queue) writeTail(output *bufio.Writer, written *segment, sizeBytes int) error {
+	_, err := io.CopyN(output, q.tails[0], int64(sizeBytes))
+	if written.tailBytes -= int32(sizeBytes); written.tailBytes == 0 {
+		q.tails[0], q.tails = nil, q.tails[1:]
+	}
+	return err
 }
 
 // measureFrame returns how many segments go in the next frame. A control message has one segment.
 func measureFrame(segments []segment, coalesce bool) (count int, header ws.Header) {
 	header.Fin = true
 	for index, segment := range segments {
-		header.Length += int64(len(segment.data))
+		header.Length += segment.getSize()
 		count, header.OpCode = index+1, segment.opCode
 		takesNextMessage := coalesce && segment.opCode == ws.OpBinary && fitsFrame(segments[count:], maxCoalescedBytes-header.Length)
 		if segment.opCode != ws.OpContinuation && !takesNextMessage {
@@ -106,7 +130,7 @@ func measureFrame(segments []segment, coalesce bool) (count int, header ws.Heade
 // fitsFrame reports whether segments start with a binary message of up to freeBytes.
 func fitsFrame(segments []segment, freeBytes int64) bool {
 	for _, segment := range segments {
-		freeBytes -= int64(len(segment.data))
+		freeBytes -= segment.getSize()
 		if segment.opCode != ws.OpContinuation {
 			return segment.opCode == ws.OpBinary && freeBytes >= 0
 		}

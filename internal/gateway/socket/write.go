@@ -43,6 +43,30 @@ func (c *Conn) Send(parts ...[]byte) bool { return c.sendMessage(priorityReply, 
 // milliseconds and share a write with later ones. The messages of one connection stay in order.
 func (c *Conn) SendDelivery(parts ...[]byte) bool { return c.sendMessage(priorityDelivery, parts) }
 
+// Tail is the end of a message, which is read while the message is written.
+type Tail struct {
+	// Reader may block, which delays the later messages. Its failure closes the connection.
+	Reader    io.Reader
+	SizeBytes int
+	// MemoryBytes is what Reader holds. It must exceed 64 KiB, so that the event loop never calls Reader.
+	MemoryBytes int
+}
+
+// SendWithTail is Send for the concatenation of parts and tail. The connection is congested until that is written.
+func (c *Conn) SendWithTail(parts [][]byte, tail Tail) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.enqueueFrame(ws.OpBinary, parts) {
+		return
+	}
+	q := c.queue
+	q.segments[len(q.segments)-1].tailBytes = int32(tail.SizeBytes)
+	q.tails, q.size = append(q.tails, tail.Reader), q.size+tail.MemoryBytes
+	c.addQueuedBytes(tail.MemoryBytes, 0)
+	c.markCongested()
+	c.startWriter()
+}
+
 func (c *Conn) sendMessage(priority priority, parts [][]byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -213,3 +213,31 @@ func TestSlowReadThatAcceptsAnInterimResponseIsRefusedWithoutProgress(t *testing
 	require.True(t, s.RunUntil(service.RequestTimeout, func() bool { return first != nil }))
 	require.True(t, first.Error.IsRetryable())
 }
+
+func TestRangesOfASnapshotAreReadFromTheCacheOrAnyReplica(t *testing.T) {
+	s := newScript(t)
+	s.largeSnapshotSeqs = []uint64{1}
+	s.writeSnapshot(s.getNode("A"), 1)
+	s.runFor(5 * time.Second)
+	page := s.requireReadAnswer("X", func() {}).Page
+	readRange := func(site string, offset int) *wire.Response {
+		read := &wire.ReadRange{SnapshotIndex: page.SnapshotIndex, SnapshotSeq: 1, Offset: uint64(offset)}
+		return s.Submit(s.getNode(site), s.id, &wire.Request{HistoryId: page.HistoryId, Operation: &wire.Request_ReadRange{ReadRange: read}})
+	}
+	// X has the snapshot in its cache, B in its replica, and Z nowhere.
+	for _, site := range []string{"X", "B", "Z"} {
+		var data []byte
+		for len(data) < len(page.Snapshot.Data) {
+			response := readRange(site, len(data))
+			require.Nil(t, response.Error)
+			data = append(data, response.RangeData...)
+		}
+		require.Equal(t, page.Snapshot.Data, data)
+		require.NotNil(t, readRange(site, len(data)).Error)
+	}
+
+	s.writeAt("A")
+	s.writeSnapshot(s.getNode("A"), 2)
+	s.runFor(2 * time.Minute)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, readRange("Z", 0).Error.GetCode())
+}

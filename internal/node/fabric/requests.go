@@ -73,6 +73,8 @@ func (w wiring) serveDocument(
 			reply = w.sessions.SubscribeSite(replica, from, interest, reply)
 		}
 		w.sessions.Cache().ServeSite(from, replica.Key(), request, split.Confirm, w.sessions.ReportEditorAbsence(replica.Key(), reply))
+	case *wire.Request_ReadRange:
+		reply(w.sessions.ServeRange(replica.Key(), request))
 	case *wire.Request_HistoryRead:
 		w.archive.Reader.ServeOwner(replica, split, operation.HistoryRead, reply)
 	case *wire.Request_Snapshot:

@@ -66,7 +66,7 @@ func (d *document) setVersion(confirmed version) {
 	d.version = confirmed
 	d.removeSegments(func(s *segment) bool {
 		isReplaced := s.start.HistoryID != confirmed.historyID || s.snapshot != nil && s.start.SnapshotIndex < confirmed.snapshotIndex
-		return isReplaced && s.pinCount == 0
+		return isReplaced && s.pinCount == 0 && !s.isDownloaded()
 	})
 }
 

@@ -66,7 +66,8 @@ func (m *memory) evictSegments(addedBytes int) {
 		if m.sizeBytes+addedBytes <= capacityBytes && m.env.Clock.Now() < oldest.usedAt+lifetime {
 			return
 		}
-		if element = element.Next(); oldest.pinCount == 0 {
+		isKept := oldest.isDownloaded() && m.env.Admission.GetFreeBytes(admission.Read) >= addedBytes+downloadHeadroomBytes
+		if element = element.Next(); oldest.pinCount == 0 && !isKept {
 			oldest.document.removeSegments(func(s *segment) bool { return s == oldest })
 		}
 	}

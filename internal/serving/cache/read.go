@@ -164,6 +164,9 @@ func (l *load) gatherContent(failure *wire.Error) {
 		l.pins.addSegment(s)
 		if s.snapshot != nil {
 			l.snapshot = s.snapshot
+			if len(s.snapshot.Data) > service.MaxEditBytes {
+				s.downloadedUntil = max(s.downloadedUntil, l.document.cache.env.Clock.Now()+downloadStartDelay)
+			}
 		}
 		l.remaining.Position = needed.skipEdits(l.addEdits(s, s.listEdits(needed)))
 	}

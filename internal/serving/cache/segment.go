@@ -28,10 +28,10 @@ type segment struct {
 	isAllocating      bool
 	allocationWaiters []func()
 	// sizeBytes includes missingBytes.
-	sizeBytes int
-	pinCount  int
-	usedAt    time.Duration
-	element   *list.Element
+	sizeBytes               int
+	pinCount                int
+	usedAt, downloadedUntil time.Duration
+	element                 *list.Element
 }
 
 func (s *segment) hasPosition(position Position) bool {

@@ -24,6 +24,8 @@ func EstimateCost(request *wire.Request) time.Duration {
 		return AppendCost + EstimateEditCost(operation.Append)
 	case *wire.Request_Read, *wire.Request_Locate:
 		return readCost
+	case *wire.Request_ReadRange:
+		return readCost + RangeBytes*byteCost
 	default:
 		return creationCost + time.Duration(len(request.GetSnapshot().GetData()))*byteCost
 	}

@@ -25,6 +25,9 @@ const (
 	RequestTimeout = timeouts.Request
 )
 
+// RangeBytes is the size of the answer to a wire.ReadRange, unless the snapshot ends before.
+const RangeBytes = 256 << 10
+
 // Service gives access to every document of the cluster.
 type Service interface {
 	// Submit runs the operation of request at the document's owner, and calls done exactly once, apart from

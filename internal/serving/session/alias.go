@@ -22,7 +22,7 @@ func (s *session) resolveAliases(page *wire.Page) *wire.Page {
 		}
 		if resolved == page {
 			resolved = page.CopyHeader(slices.Clone(page.Edits))
-			resolved.Snapshot = page.Snapshot
+			resolved.Snapshot, resolved.SnapshotIndex = page.Snapshot, page.SnapshotIndex
 		}
 		resolved.Edits[index] = edit.CloneVT()
 		resolved.Edits[index].ClientId = clientID

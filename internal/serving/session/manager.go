@@ -110,6 +110,10 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 		}
 		done(response)
 	}
+	if response := m.readLocalRange(key, request); response != nil {
+		m.env.Clock.Schedule(0, func() { done(response) })
+		return
+	}
 	if request.GetRead() == nil {
 		m.submitToSite(key, request, respond)
 		return
@@ -125,6 +129,10 @@ func (m *Manager) HandleGatewayRequest(gateway *link.Peer, key string, request *
 	}
 	if request.GetRead() != nil {
 		m.serveGatewayRead(gateway, key, request, reply)
+		return
+	}
+	if response := m.readLocalRange(key, request); response != nil {
+		reply(response)
 		return
 	}
 	m.router.Submit(key, request, func(response *wire.Response, _ *link.Peer) { reply(response) })

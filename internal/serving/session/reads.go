@@ -98,3 +98,22 @@ func (m *Manager) serveGatewayRead(gateway *link.Peer, key string, request *wire
 	}
 	m.cache.ServeGateway(gateway, key, request, confirmer, reply)
 }
+
+// readLocalRange returns nil unless request reads a range that this node has.
+func (m *Manager) readLocalRange(key string, request *wire.Request) *wire.Response {
+	if request.GetReadRange() == nil {
+		return nil
+	}
+	if data := m.cache.ReadRange(key, request); data != nil {
+		return &wire.Response{RangeData: data}
+	}
+	return nil
+}
+
+// ServeRange answers a wire.ReadRange at the owner.
+func (m *Manager) ServeRange(key string, request *wire.Request) *wire.Response {
+	if response := m.readLocalRange(key, request); response != nil {
+		return response
+	}
+	return wire.NewFailure(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH, "the snapshot at seq %d has been replaced", request.GetReadRange().SnapshotSeq)
+}

@@ -83,7 +83,7 @@ func GetOperationName(request *wire.Request) string {
 	switch request.Operation.(type) {
 	case *wire.Request_Append:
 		return "append"
-	case *wire.Request_Read:
+	case *wire.Request_Read, *wire.Request_ReadRange:
 		return "read"
 	case *wire.Request_HistoryRead:
 		return "history"
