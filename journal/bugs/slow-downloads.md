@@ -1,7 +1,5 @@
 # Slow downloads make a node refuse another large document
 
-This bug is only partly fixed.
-
 ## Who found it
 
 A model acting as an independent tester.
@@ -67,4 +65,26 @@ So it works for HTTP. It was dropped for these reasons:
 
 ## Test
 
-`TestCachedSnapshotCountsOnceTowardTheMemoryOfItsDownload` and `TestStalledDownloadsDoNotExcludeASmallerDocument` in `internal/gateway`. `TestStalledDownloadsDoNotExcludeAnother` is expected to fail.
+`TestCachedSnapshotCountsOnceTowardTheMemoryOfItsDownload` and `TestStalledDownloadsDoNotExcludeASmallerDocument` in `internal/gateway`.
+
+## Outcome
+
+Reading by range was built after all, because neither objection has to apply to every download. A download holds its snapshot, as before, if that leaves the memory to load any other.
+Otherwise it drops its reference and reads ranges of 256 KiB, four at a time, from the node's cache, its replica or the owner (`gateway/download`). A range never enters a cache, so
+such a download holds 1.25 MiB, over HTTP and over `/v1/ws`. The cache keeps a snapshot that is being downloaded until it needs the memory, also after its replacement.
+
+A wrong guess: the first version always let a node's only download hold its snapshot. With `memory_mb = 512` that one download excluded every other of 120 MiB.
+
+Four real nodes with `memory_mb = 512` on four shared cores, and eight snapshots of 120 MiB. Every download had the right SHA-256. One run:
+
+| step | at the owner | at a node without a replica |
+|---|---|---|
+| Seven downloads at 256 KiB/s start | All 200 | All 200 |
+| An eighth, fast one | 200, complete in 1.1 s | 200, complete in 1.4 s |
+| Eight fast ones at once | 5 refusals with 429, all complete in 4.8 s | 12 refusals, all complete in 11.8 s |
+| Peak RSS of any node | 465 MiB | 474 MiB |
+
+**What remains.** A download in ranges fails if its snapshot is replaced and evicted, where it used to be refused. The cache still loads a snapshot whole before the first range, so simultaneous
+cold reads take turns. A merged Yjs document, a version from the archive and an edit above 4 MiB are held whole, because they have no stored snapshot to read again.
+
+`TestStalledDownloadsDoNotExcludeAnother`, `TestOnlyADownloadThatHoldsItsSnapshotOutlastsAReplacement` and `TestRangesOfASnapshotAreReadFromTheCacheOrAnyReplica` cover it.

@@ -38,7 +38,7 @@ A prompt node has idle time, so the heaviest tenant gets far less than the satur
 - A tenant below a tenth of a core has none, so a node that many tenants load evenly keeps its capacity. Ten tenants that flood together are an ordinary overload.
 - The limit does not fall while all tenants together use less than a quarter of a core, because the delay then has another cause.
 
-## Still open
+## A flood through other nodes
 
 In the simulator, a flood of one document enters at three idle sites. The table has what it adds to another tenant's p99 at the owner.
 
@@ -52,7 +52,20 @@ In the simulator, a flood of one document enters at three idle sites. The table 
 
 We first blamed the floors, which are in estimated cost, but the limit was active in the third row. The delay appears once the backlog exceeds 1 s, and the owner refuses requests.
 The likely cause is that each router then resends all of its requests together, and that the owner decodes and refuses them in the class Control. The entry node
-would have to learn the owner's limit, and hold the requests itself. `TestOwnerLimitsAFloodWhoseRequestsItMustRefuse` is expected to fail.
+would have to learn the owner's limit, and hold the requests itself.
+
+That is now so. A response is marked if its request has waited 100 ms for its share, or was refused for it. Its sender, a router or a gateway, then keeps a window of
+requests in flight for that peer, tenant and class. The same simulation, with the added p99 and the flood's answers in 3 s:
+
+| build | slowdown 3, 3,000 requests | 10, 3,000 | 3, 9,000 | 1, 15,000 |
+|---|---|---|---|---|
+| Without windows | 1 ms | 166 ms | 144 ms | 54 ms |
+| Windows that grow by one in each round trip | 2 ms, 19,413 | 15 ms, 9,951 | 1 ms, 13,024 | 0 ms, 12,694 |
+| Growth by a quarter, and a limit that rises by 10% after 1 s without delay | 12 ms, 40,314 | 18 ms, 8,693 | 14 ms, 38,732 | 10 ms, 57,489 |
+| **Growth by a quarter, and a limit that returns at once to half of the load before a delay** | 15 ms, 43,159 | 14 ms, 6,991 | 14 ms, 45,579 | 11 ms, 105,207 |
+
+The windows alone met the bound, but left the flood 6% of an idle node in the last column: its first burst had driven the limit to its floor, from which that rose by 2% a period.
+The third build overshot in the steady state, and failed `TestFloodsShareANodeEquallyAndDelayNoOtherTenant`. The first burst of a flood still reaches the owner whole, because no window exists before a mark.
 
 ## What has no share
 

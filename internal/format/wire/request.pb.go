@@ -3443,7 +3443,9 @@ type Response struct {
 	// For Request.accepts_interim: the read is confirmed, and its real response follows. No other field is set.
 	IsInterim bool `protobuf:"varint,481,opt,name=is_interim,json=isInterim,proto3" json:"is_interim,omitempty"`
 	// For ReadRange.
-	RangeData     []byte `protobuf:"bytes,482,opt,name=range_data,json=rangeData,proto3" json:"range_data,omitempty"`
+	RangeData []byte `protobuf:"bytes,482,opt,name=range_data,json=rangeData,proto3" json:"range_data,omitempty"`
+	// The request has waited long for its tenant's share of the responder, or was refused for it. A relay does not pass this on.
+	IsThrottled   bool `protobuf:"varint,483,opt,name=is_throttled,json=isThrottled,proto3" json:"is_throttled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3735,6 +3737,13 @@ func (x *Response) GetRangeData() []byte {
 		return x.RangeData
 	}
 	return nil
+}
+
+func (x *Response) GetIsThrottled() bool {
+	if x != nil {
+		return x.IsThrottled
+	}
+	return false
 }
 
 // Reads up to service.RangeBytes of a snapshot that an earlier read has returned. It needs Request.history_id and no
@@ -4984,7 +4993,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xb5\f\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xd9\f\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -5035,7 +5044,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"is_interim\x18\xe1\x03 \x01(\bR\tisInterim\x12\x1e\n" +
 	"\n" +
-	"range_data\x18\xe2\x03 \x01(\fR\trangeData\"m\n" +
+	"range_data\x18\xe2\x03 \x01(\fR\trangeData\x12\"\n" +
+	"\fis_throttled\x18\xe3\x03 \x01(\bR\visThrottled\"m\n" +
 	"\tReadRange\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x12!\n" +
 	"\fsnapshot_seq\x18\x02 \x01(\x04R\vsnapshotSeq\x12\x16\n" +

@@ -1127,6 +1127,7 @@ func (m *Response) CloneVT() *Response {
 	r.Residency = m.Residency
 	r.Timing = m.Timing.CloneVT()
 	r.IsInterim = m.IsInterim
+	r.IsThrottled = m.IsThrottled
 	if rhs := m.Acks; rhs != nil {
 		tmpContainer := make([]*Ack, len(rhs))
 		for k, v := range rhs {
@@ -4457,6 +4458,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.IsThrottled {
+		i--
+		if m.IsThrottled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.RangeData) > 0 {
 		i -= len(m.RangeData)
 		copy(dAtA[i:], m.RangeData)
@@ -6963,6 +6976,9 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.RangeData)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsThrottled {
+		n += 3
 	}
 	l = len(m.Residency)
 	if l > 0 {
@@ -15109,6 +15125,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.RangeData = []byte{}
 			}
 			iNdEx = postIndex
+		case 483:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsThrottled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsThrottled = bool(v != 0)
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)

@@ -61,10 +61,19 @@ func ReadAll(ctx context.Context, gate *capacity.Gate, source Source, limit int)
 	data, err = source.readUpTo(nil, min(end, ChunkBytes), nil)
 	for err == nil && len(data) < end {
 		nextEnd := min(end, max(2*len(data), firstReservationBytes))
-		if refusal := memory.WaitToResize(ctx, min(nextEnd, limit)); refusal != nil {
+		// The previous buffer is live until it has been copied. That of an edit is too small to count.
+		sizeBytes, copiedBytes, worker := min(nextEnd, limit), 0, gate.NewWorker(admission.Read)
+		if len(data) > ChunkBytes {
+			copiedBytes = len(data)
+		}
+		if refusal := memory.WaitToResize(ctx, sizeBytes+copiedBytes); refusal != nil {
 			return nil, memory, refusal
 		}
-		data, err = source.readUpTo(data, nextEnd, gate.NewWorker(admission.Read))
+		if source.Size >= 0 {
+			data = growBuffer(data, nextEnd, worker)
+		}
+		memory.Resize(sizeBytes)
+		data, err = source.readUpTo(data, nextEnd, worker)
 	}
 	switch {
 	case len(data) > limit:
@@ -80,7 +89,7 @@ func ReadAll(ctx context.Context, gate *capacity.Gate, source Source, limit int)
 // readUpTo extends data to end bytes. Unlike io.ReadFull, it keeps the end of a complete input (io.EOF)
 // distinct from a truncated one (io.ErrUnexpectedEOF from the reader).
 func (s Source) readUpTo(data []byte, end int, worker *capacity.Worker) ([]byte, error) {
-	if s.Size >= 0 {
+	if s.Size >= 0 && cap(data) < end {
 		data = growBuffer(data, end, worker)
 	}
 	for len(data) < end {

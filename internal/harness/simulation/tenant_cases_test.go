@@ -9,22 +9,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const floodingTenant, otherTenant admission.Tenant = 1, 2
 
-// repeatRequest keeps one request of tenant in progress at site, and passes the latency of each success to record.
-func (s *script) repeatRequest(site string, tenant *admission.Tenant, record func(time.Duration)) {
+// repeatRequest keeps one request of tenant in progress at node, and passes the latency of each success to record.
+func (s *script) repeatRequest(node *world.Node, tenant *admission.Tenant, record func(time.Duration)) {
 	request, sentAt := wire.NewLocateRequest(), s.Now()
 	request.Tenant = uint32(*tenant)
-	testbed.ConnectTo(s.getNode(site)).Submit(s.id, request, func(response *wire.Response) {
+	testbed.ConnectTo(node).Submit(s.id, request, func(response *wire.Response) {
 		if response.Error == nil {
 			record(s.Now() - sentAt)
 		}
-		s.AfterFunc(time.Millisecond, func() { s.repeatRequest(site, tenant, record) })
+		s.AfterFunc(time.Millisecond, func() { s.repeatRequest(node, tenant, record) })
 	})
 }
 
@@ -33,14 +33,33 @@ func TestOwnerLimitsATenantThatFloodsItThroughOtherSites(t *testing.T) {
 }
 
 func TestOwnerLimitsAFloodWhoseRequestsItMustRefuse(t *testing.T) {
-	knownbug.ExpectFailure(t, checkFloodedOwner(t, 3, 3000))
+	for _, test := range []struct {
+		cpuSlowdown     float64
+		requestsPerSite int
+	}{{3, 3000}, {10, 1000}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) { require.NoError(t, checkFloodedOwner(t, test.cpuSlowdown, test.requestsPerSite)) })
+	}
 }
 
-// checkFloodedOwner returns an error if a flood, which enters at idle sites, delays another tenant's requests.
-func checkFloodedOwner(t *testing.T, cpuSlowdown float64, requestsPerSite int) (symptom error) {
-	const maxAddedDelay = 20 * time.Millisecond
+func TestOwnerLimitsAFloodThroughAnotherNodeOfItsSite(t *testing.T) {
+	s := newScript(t, func(config *clusterConfig) { config.nodeCounts[5] = 2 })
+	nodes := s.getNodes("A")
+	if getFabric(nodes[0]).Engine().Find(s.key) == nil {
+		slices.Reverse(nodes)
+	}
+	require.NoError(t, s.checkFlood(nodes[0], nodes[1:], 3, 9000))
+}
+
+func checkFloodedOwner(t *testing.T, cpuSlowdown float64, requestsPerSite int) error {
 	s := newScript(t)
-	s.getNode("A").SetCPUSlowdown(cpuSlowdown)
+	return s.checkFlood(s.getNode("A"), s.getNodes("DEF"), cpuSlowdown, requestsPerSite)
+}
+
+// checkFlood returns an error if a flood, which enters at idle nodes, delays another tenant's requests at owner.
+func (s *script) checkFlood(owner *world.Node, entryNodes []*world.Node, cpuSlowdown float64, requestsPerNode int) (symptom error) {
+	const maxAddedDelay = 20 * time.Millisecond
+	t := s.t
+	owner.SetCPUSlowdown(cpuSlowdown)
 	var latencies []time.Duration
 	tenant, floodCount := floodingTenant, 0
 	measureLatency := func() time.Duration {
@@ -50,11 +69,11 @@ func checkFloodedOwner(t *testing.T, cpuSlowdown float64, requestsPerSite int) (
 		slices.Sort(latencies)
 		return latencies[len(latencies)*99/100]
 	}
-	s.repeatRequest("B", new(otherTenant), func(latency time.Duration) { latencies = append(latencies, latency) })
+	s.repeatRequest(s.getNode("B"), new(otherTenant), func(latency time.Duration) { latencies = append(latencies, latency) })
 	normalLatency := measureLatency()
-	for range requestsPerSite {
-		for _, site := range []string{"D", "E", "F"} {
-			s.repeatRequest(site, &tenant, func(time.Duration) { floodCount++ })
+	for range requestsPerNode {
+		for _, node := range entryNodes {
+			s.repeatRequest(node, &tenant, func(time.Duration) { floodCount++ })
 		}
 	}
 	limitedLatency := measureLatency()
@@ -63,11 +82,13 @@ func checkFloodedOwner(t *testing.T, cpuSlowdown float64, requestsPerSite int) (
 		symptom = fmt.Errorf("the flood adds %v to the p99 of another tenant", addedDelay)
 	}
 
+	t.Logf("the flood adds %v, and has %d answers", limitedLatency-normalLatency, limitedCount)
+
 	tenant = admission.NoTenant
 	require.Greater(t, measureLatency()-normalLatency, maxAddedDelay, "the flood must saturate the owner")
 	if symptom == nil && limitedCount <= floodCount/5 {
 		symptom = fmt.Errorf("the flooding tenant had %d answers, and %d without a limit", limitedCount, floodCount)
 	}
-	require.True(t, s.isOwner("A"))
+	require.True(t, getFabric(owner).Engine().Find(s.key).IsOwner())
 	return symptom
 }

@@ -21,6 +21,9 @@ const (
 	shareTargetDelay             = 5 * time.Millisecond
 	sharePeriod                  = 50 * time.Millisecond
 	limitDecrease, limitIncrease = 0.7, 1.02
+	// A burst lowers the limit for as long as its backlog lasts, far below the capacity. So the limit then rises by
+	// limitRecovery, up to recoveryFraction of the heaviest load during that delay.
+	limitRecovery, recoveryFraction = 1.3, 0.5
 	// A tenant below minLimit, in cores, is never limited. A node that many tenants load evenly thus keeps its whole capacity.
 	minLimit = 0.1
 	// minTotalLoad is the load of all tenants, in cores, below which they are not the cause of a delay.
@@ -37,6 +40,9 @@ const (
 type shares struct {
 	// limit is in cores, and is 0 while there is none.
 	limit float64
+	// delayedLoad is the heaviest load in the last run of delayed periods. wasDelayed is set while that run lasts.
+	delayedLoad float64
+	wasDelayed  bool
 	// recent has the tenants that were active since rotatedAt, and earlier the others.
 	recent, earlier map[Tenant]*share
 	rotatedAt       time.Duration
@@ -88,6 +94,10 @@ func (s *shares) getShare(tenant Tenant, now time.Duration) *share {
 func (s *shares) endPeriod(now time.Duration) {
 	seconds := (now - s.periodStartedAt).Seconds()
 	heaviestLoad, isDelayed := s.heaviestCost.Seconds()/seconds, s.peakDelay > shareTargetDelay
+	if isDelayed && (!s.wasDelayed || heaviestLoad > s.delayedLoad) {
+		s.delayedLoad = heaviestLoad
+	}
+	s.wasDelayed = isDelayed
 	switch {
 	case len(s.recent)+len(s.earlier) < 2:
 		s.limit = 0 // A tenant that is alone delays nobody, and gets the throughput of long turns.
@@ -95,6 +105,8 @@ func (s *shares) endPeriod(now time.Duration) {
 		s.limit = max(minLimit, limitDecrease*min(cmp.Or(s.limit, heaviestLoad), heaviestLoad))
 	case s.limit > max(1, maxLimitSlack*heaviestLoad):
 		s.limit = 0
+	case s.limit*limitRecovery < recoveryFraction*s.delayedLoad:
+		s.limit *= limitRecovery
 	default:
 		s.limit *= math.Pow(limitIncrease, min(seconds, tenantLifetime.Seconds())/sharePeriod.Seconds())
 	}

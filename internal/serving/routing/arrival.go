@@ -39,6 +39,8 @@ type arrival struct {
 	// forwardTarget is nil until this node has forwarded the request.
 	forwardTarget *link.Peer
 	hasWaited     bool
+	// isThrottled is set if the share of the request's tenant has delayed or refused it.
+	isThrottled bool
 	// isInDoubt is set once a forward has ended without a result, and so may have taken effect.
 	isInDoubt bool
 	outcome   outcome
@@ -97,7 +99,7 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	}
 	class, tenant := ClassifyRequest(request), admission.Tenant(request.Tenant)
 	retryAfter, isAdmitted := r.env.Admission.CheckShare(tenant, class)
-	if isAdmitted {
+	if arrived.isThrottled = !isAdmitted; isAdmitted {
 		retryAfter, isAdmitted = r.env.Admission.AdmitStarted(class, sizeBytes+requestOverheadBytes)
 	}
 	if !isAdmitted {
@@ -110,12 +112,14 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	r.admitted[arrived] = struct{}{}
 	r.sweepTimer.RunWithin(max(0, arrived.deadline-r.env.Clock.Now()) + minSweepDelay)
 	r.env.Admission.Post(class, func() {
-		r.env.Admission.UseShare(tenant, class, service.EstimateCost(request), arrived.leaveQueue)
+		arrived.dequeuedAt = r.env.Clock.Now()
+		r.env.Admission.UseShare(tenant, class, service.EstimateCost(request), arrived.leaveShareQueue)
 	})
 }
 
-func (a *arrival) leaveQueue() {
-	a.dequeuedAt = a.router.env.Clock.Now()
+func (a *arrival) leaveShareQueue() {
+	now := a.router.env.Clock.Now()
+	a.isThrottled, a.dequeuedAt = now-a.dequeuedAt >= throttleDelay, now
 	a.dispatchRequest()
 }
 
@@ -140,6 +144,7 @@ func (a *arrival) dispatchRequest() {
 func (a *arrival) replyToSender(response *wire.Response) {
 	a.releaseBytes()
 	a.addTiming(response)
+	response.IsThrottled = a.isThrottled
 	if a.outcome = outcomeFailed; response.Error == nil {
 		a.outcome = outcomeSucceeded
 	}

@@ -11,8 +11,27 @@ import (
 )
 
 func (t *route) sendRequest(pending *pendingRequest) {
+	window := t.router.Windows.Find(t.target, pending.request)
+	switch {
+	case !window.IsFull() || t.target.IsSuspected():
+		t.callTarget(pending, window)
+	case pending.awaitedWindow != window:
+		pending.awaitedWindow, t.failures.cause = window, NewShareRefusal(t.target)
+		target := t.target
+		window.AwaitSlot(func() {
+			if pending.awaitedWindow == window {
+				if pending.awaitedWindow = nil; t.target == target {
+					t.callTarget(pending, window)
+				}
+			}
+		})
+	}
+}
+
+// callTarget takes a slot of window, which may be nil.
+func (t *route) callTarget(pending *pendingRequest, window *TenantWindow) {
 	class, now := ClassifyRequest(pending.request), t.router.env.Clock.Now()
-	if now >= pending.deadline || t.holdRequest(class, pending.sizeBytes) {
+	if pending.awaitedWindow = nil; now >= pending.deadline || t.holdRequest(class, pending.sizeBytes) {
 		return
 	}
 	target, request := t.target, stampRequest(pending.request, t.record, pending.effect == effectPending)
@@ -25,8 +44,11 @@ func (t *route) sendRequest(pending *pendingRequest) {
 		t.router.links.DialSuccessor(t.record)
 	}
 	pending.target, pending.attemptNumber, pending.sentAt = target, t.attemptNumber, now
+	pending.window = window
+	window.TakeSlot()
 	pending.call = target.GetQueue(class).Call(wire.NewRequestMessage(t.key, request), MaxTimeout, func(reply *wire.Message, _ error) {
-		pending.call = nil
+		pending.endCall()
+		t.router.Windows.RecordResponse(target, request, pending.sentAt, reply.GetResponse())
 		t.handleResponse(pending, reply.GetResponse())
 	})
 }
@@ -89,7 +111,8 @@ func (t *route) handleAnswer(pending *pendingRequest, response *wire.Response, r
 func (t *route) handleRefusal(pending *pendingRequest, response *wire.Response) {
 	env, class, hint := t.router.env, ClassifyRequest(pending.request), response.Error.GetRetryAfter()
 	pending.recordFailure(response)
-	if pending.target == t.target && t.heldUntil[class] <= env.Clock.Now() {
+	// The window of a throttled tenant holds its requests, and not those of other tenants.
+	if pending.target == t.target && !response.IsThrottled && t.heldUntil[class] <= env.Clock.Now() {
 		t.failures.cause = response.Error
 		t.heldUntil[class] = env.Clock.Now() + hint + time.Duration(env.Random.Int64N(int64(hint/2)))
 	}

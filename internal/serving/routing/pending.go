@@ -40,6 +40,8 @@ type pendingRequest struct {
 	call          *link.Call
 	target        *link.Peer
 	attemptNumber uint32
+	// call has a slot of window, and the request waits for one of awaitedWindow. Both are usually nil.
+	window, awaitedWindow *TenantWindow
 
 	redirectCount, lookupHops uint32
 	// createdGroupID is the last group that was prepared for the request.
@@ -48,8 +50,15 @@ type pendingRequest struct {
 }
 
 func (p *pendingRequest) abandonAttempt() {
+	p.endCall()
+	p.effect = effectPending
+}
+
+// endCall cancels the call, unless it has ended, and any wait for a window.
+func (p *pendingRequest) endCall() {
 	p.call.Cancel()
-	p.call, p.effect = nil, effectPending
+	p.window.ReleaseSlot()
+	p.call, p.window, p.awaitedWindow = nil, nil, nil
 }
 
 // recordFailure takes the response of a call that is not the request's answer, or nil without one.
@@ -149,10 +158,10 @@ func (t *route) expireRequests() {
 // failRequests answers those of requests that are still pending.
 func (t *route) failRequests(requests []*pendingRequest, failure *wire.Error) {
 	for _, pending := range slices.Clone(requests) {
+		hasCall := pending.call != nil
 		if t.removeRequest(pending) {
-			if pending.call != nil {
-				pending.awaited = pending.target
-				pending.abandonAttempt()
+			if hasCall {
+				pending.awaited, pending.effect = pending.target, effectPending
 			}
 			t.finishRequest(pending, &wire.Response{Error: failure, RedirectCount: pending.redirectCount, LookupHops: pending.lookupHops}, nil)
 		}
@@ -164,7 +173,7 @@ func (t *route) removeRequest(pending *pendingRequest) bool {
 	if index < 0 {
 		return false
 	}
-	pending.call.Cancel()
+	pending.endCall()
 	t.requests = slices.Delete(t.requests, index, index+1)
 	t.router.statistics.PendingRequests--
 	if len(t.requests) == 0 {

@@ -95,6 +95,8 @@ type Router struct {
 	// new request needs no check of its own quorum.
 	blockingVoters map[string]bool
 	statistics     Statistics
+	// Windows is also for the calls of this node's gateway.
+	Windows TenantWindows
 }
 
 // NewRouter returns a router with an empty cache.
@@ -106,6 +108,7 @@ func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay
 		isUnregistered: map[history]bool{}, isCheckingRegistration: map[string]bool{},
 	}
 	r.admitted, r.sweepTimer = map[*arrival]struct{}{}, env.Clock.NewTimer(r.releaseExpiredArrivals)
+	r.Windows = TenantWindows{clock: env.Clock, windows: map[windowKey]*TenantWindow{}}
 	r.local, r.shardRecords = newLocalAppends(r), loadShardRecords(r)
 	return r
 }

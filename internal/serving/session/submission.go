@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/routing"
@@ -83,8 +84,35 @@ func (s submission) sendAttempt() {
 		m.router.Submit(s.key, request, s.handleResponse)
 		return
 	}
-	request.FromGateway = true
+	if window := m.router.Windows.Find(peer, request); window.IsFull() {
+		s.awaitWindow(window)
+	} else {
+		s.callRouter(window)
+	}
+}
+
+// awaitWindow refuses the request after the time at which the router would.
+func (s submission) awaitWindow(window *routing.TenantWindow) {
+	timer := s.manager.env.Clock.AfterFunc(max(0, min(admission.MaxDelay, s.getRemainingTime())), func() {
+		s.done(&wire.Response{Error: routing.NewShareRefusal(s.router)}, nil)
+	})
+	window.AwaitSlot(func() {
+		if timer.IsPending() {
+			timer.Stop()
+			s.callRouter(window)
+		}
+	})
+}
+
+// callRouter takes a slot of window, which may be nil.
+func (s submission) callRouter(window *routing.TenantWindow) {
+	m, request, peer := s.manager, s.request, s.router
+	s.sentAt, request.FromGateway = m.env.Clock.Now(), true
+	request.SetElapsed(s.sentAt - s.receivedAt)
+	window.TakeSlot()
 	peer.Call(wire.NewRequestMessage(s.key, request), s.getRemainingTime()+routerMargin, func(reply *wire.Message, err error) {
+		window.ReleaseSlot()
+		m.router.Windows.RecordResponse(peer, request, s.sentAt, reply.GetResponse())
 		if err == nil {
 			s.handleResponse(reply.GetResponse(), peer)
 		} else {
