@@ -93,7 +93,6 @@ func Run(ctx context.Context, config *config.Config, loadPlatform PlatformLoader
 	logger := newLogger(logOutput, config, logLevel)
 	defer logger.Flush()
 	n := &node{config: config, logger: logger.Logger, logLevel: logLevel, loop: eventloop.New(nonblocking.NewAlarm), metrics: newMetrics(), failures: make(chan error, 1)}
-	n.gate = capacity.NewGate(n.loop.Admission())
 	n.memory = startMemoryBudget(n.loop.Admission(), config.GetRuntimeBytes())
 	n.state.healthChanges = make(chan struct{}, 1)
 	n.state.clientRefusal.Store(refusalStarting)
@@ -208,7 +207,6 @@ func (n *node) startFabric(context.Context) (err error) {
 		},
 		Allocate: func(capacityBytes int, done func([]byte)) {
 			go func() {
-				n.gate.CollectBefore(capacityBytes)
 				buffer := allocation.MakeSlice[byte](capacityBytes)
 				n.loop.Admission().Post(admission.Control, func() { done(buffer) })
 			}()
@@ -228,6 +226,7 @@ func (n *node) startFabric(context.Context) (err error) {
 	n.fabric.Operations().SetSettings(n.config.ListSharedSettings())
 	// A removal must wait until startGateway has read the queue.
 	n.fabric.Operations().SetQueueCounter(func() int { return 1 })
+	n.gate = capacity.NewGate(n.loop.Admission())
 	go n.gate.Tasks.RunResidentWorker()
 	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), socket.ListenerConfig{
 		MaxConnections: n.descriptors.clientConnections, Gate: n.gate,

@@ -46,8 +46,7 @@ func (g *Gate) CheckLimit(sizeBytes int) *protocol.Error {
 	return nil
 }
 
-// CollectBefore precedes an allocation of addedBytes. It may block for a garbage collection.
-func (g *Gate) CollectBefore(addedBytes int) {
+func (g *Gate) collectBefore(addedBytes int) {
 	if addedBytes > max(g.GetCapacityBytes()/collectionDivisor, minTransferBytes) {
 		g.collections.Do(runtime.GC)
 	}
@@ -99,7 +98,7 @@ func (r *Reservation) TryResize(sizeBytes int) *protocol.Error {
 			return refusal
 		}
 	}
-	r.gate.CollectBefore(sizeBytes - r.sizeBytes)
+	r.gate.collectBefore(sizeBytes - r.sizeBytes)
 	// The whole size is requested again, so that the only holder of a class has that class's minimum.
 	previousBytes := r.sizeBytes
 	r.Resize(0)

@@ -160,6 +160,16 @@ func TestBackupReadsWaitBehindTheRouterOfTheirSite(t *testing.T) {
 	require.Equal(t, make([]*wire.Error, documentCount), failures)
 }
 
+// submitClientRead is submitRead as a gateway sends it, which reports an interim response to its client as progress.
+func submitClientRead(reader *world.Node, index int, done func(*wire.Response)) {
+	request := &wire.Request{AcceptsInterim: true, Operation: &wire.Request_Read{Read: &wire.Read{}}}
+	getFabric(reader).Service().Submit(fmt.Sprint(index), request, func(response *wire.Response) {
+		if !response.IsInterim {
+			done(response)
+		}
+	})
+}
+
 // The document gets a new snapshot sooner than its transfer gets a turn.
 func TestQueuedReadKeepsItsTurnDespiteNewSnapshots(t *testing.T) {
 	const batchSize, documentBytes, replacedIndex = 60, 512 << 10, 120
@@ -176,7 +186,7 @@ func TestQueuedReadKeepsItsTurnDespiteNewSnapshots(t *testing.T) {
 			startReads := func(firstIndex, readCount int) {
 				for index := firstIndex; index < firstIndex+readCount; index++ {
 					reader.Do(func() {
-						retryRequest(reader, func(done func(*wire.Response)) { submitRead(reader, index, done) }, func() { isFinished[index] = true })
+						retryRequest(reader, func(done func(*wire.Response)) { submitClientRead(reader, index, done) }, func() { isFinished[index] = true })
 					})
 				}
 			}

@@ -21,7 +21,8 @@ type document struct {
 	sizeBytes int
 	transfers []*transfer
 	loads     map[loadID]*load
-	userCount int
+	// userCount includes streamCount.
+	userCount, streamCount int
 	// isForBackup is set while a backup is the document's only reader at this node.
 	isForBackup bool
 	usedAt      time.Duration

@@ -63,10 +63,13 @@ func (m *memory) evictSegments(addedBytes int) {
 	for element := m.segments.Front(); element != nil; {
 		oldest, _ := element.Value.(*segment)
 		capacityBytes := max(floorBytes, m.env.Admission.GetFreeBytes(admission.Background)-addedBytes)
-		if m.sizeBytes+addedBytes <= capacityBytes && m.env.Clock.Now() < oldest.usedAt+lifetime {
+		hasRoom := m.sizeBytes+addedBytes <= capacityBytes
+		if hasRoom && m.env.Clock.Now() < oldest.usedAt+lifetime {
 			return
 		}
-		isKept := oldest.isDownloaded() && m.env.Admission.GetFreeBytes(admission.Read) >= addedBytes+downloadHeadroomBytes
+		// A stream may wait longer than the lifetime for its turn, and a new snapshot may then have replaced its edits at the replica.
+		isKept := hasRoom && oldest.document.streamCount > 0 ||
+			oldest.isDownloaded() && m.env.Admission.GetFreeBytes(admission.Read) >= addedBytes+downloadHeadroomBytes
 		if element = element.Next(); oldest.pinCount == 0 && !isKept {
 			oldest.document.removeSegments(func(s *segment) bool { return s == oldest })
 		}

@@ -114,6 +114,7 @@ func (d *document) newStream(recipient *link.Peer, read *wire.Read, response *wi
 
 func (s *stream) start() (streamID uint64) {
 	s.id = s.document.acquire().cache.allocateID()
+	s.document.streamCount++
 	s.keepaliveTimer = s.document.cache.env.Clock.NewTimer(func() {
 		s.keepaliveTimer.Reset(keepaliveInterval)
 		s.sendKeepalive()
@@ -205,6 +206,7 @@ func (s *stream) finish() {
 		s.isFinished = true
 		s.keepaliveTimer.Stop()
 		s.pins.replaceAll(nil)
+		s.document.streamCount--
 		s.document.release()
 	}
 }
