@@ -14,6 +14,7 @@ import (
 func NewRootCommand() *cobra.Command {
 	return usage.NewRootCommand("bivane", "A serving fabric whose documents follow their editors",
 		newCertCommand(),
+		newProvisionCommand(),
 		newDocCommand(),
 		newTokenCommand(),
 		newBackupCommand(),

@@ -98,7 +98,7 @@ func TestCutOffNodeThatMissedTheStartOfTokensTakesNoRemoval(t *testing.T) {
 	d.startNode(2, 0, withoutTokenKeys)
 	// The caller cannot read data_dir.
 	cookie := d.takeCookie(2)
-	remove := []string{"node", "remove", "--lost", "--force", "node-1", "--admin-url=http://" + d.getAddress(2, adminPort)}
+	remove := []string{"node", "remove", "--lost", "--force", "node-1", "--ca-dir=.", "--admin-url=http://" + d.getAddress(2, adminPort)}
 	requireRefusal(t, admin.CookieFileName, d.directory, remove...)
 	requireRefusal(t, admin.CookieFileName, d.directory, append(remove, "--token", cookie+"A")...)
 	require.Contains(t, requireSuccess(t, d.directory, append(remove, "--token", cookie)...), `Removed node "node-1"`)
@@ -124,7 +124,7 @@ func TestNodeWithoutKeysRequiresItsCookieOnlyToChangeState(t *testing.T) {
 	waitUntil(t, func(t *assert.CollectT) {
 		assert.Equal(t, http.StatusOK, d.getStatus(http.MethodGet, "http://"+d.getAddress(0, adminPort)+admin.PathReady, ""))
 	})
-	requireSuccess(t, d.directory, "node", "drain", "--cancel", "node-1", adminURL)
+	requireSuccess(t, d.directory, "node", "drain", "--cancel", "node-1", "--ca-dir=.", adminURL)
 	information, err := os.Stat(d.getPath("data-0/" + admin.CookieFileName))
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o600), information.Mode())

@@ -69,7 +69,7 @@ func runBivane(t *testing.T, directory string, arguments ...string) (string, err
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, launchertest.GetBinary(t), arguments...)
-	command.Dir, command.Env = directory, append(listStoreCredentials(), "BIVANE_CA_DIR=.")
+	command.Dir, command.Env = directory, listStoreCredentials()
 	output, err := command.CombinedOutput()
 	return string(output), err
 }

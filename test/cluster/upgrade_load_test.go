@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -18,8 +19,9 @@ const keystrokeInterval = 25 * time.Millisecond
 
 // typists write to documents of their own at every node, through the Go library, and record the slowest ack.
 type typists struct {
-	t       *testing.T
-	cluster *launcher.Cluster
+	t *testing.T
+	// reader is the first node's client.
+	reader  *client.Client
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
@@ -39,13 +41,20 @@ func dialCluster(t *testing.T, cluster *launcher.Cluster, node *launcher.Node) *
 }
 
 func startTypists(t *testing.T, cluster *launcher.Cluster, documentsPerNode int) *typists {
-	ctx, stop := context.WithCancel(t.Context())
-	load := &typists{t: t, cluster: cluster, stop: stop, editCounts: map[string]int{}}
-	t.Cleanup(load.workers.Wait)
+	var clients []*client.Client
 	for _, node := range cluster.Nodes() {
-		dialed := dialCluster(t, cluster, node)
-		for index := range documentsPerNode {
-			id := fmt.Sprintf("typed-%s-%d", node.Name, index)
+		clients = append(clients, dialCluster(t, cluster, node))
+	}
+	return startTypistsWith(t, clients, documentsPerNode)
+}
+
+func startTypistsWith(t *testing.T, clients []*client.Client, documentsPerClient int) *typists {
+	ctx, stop := context.WithCancel(t.Context())
+	load := &typists{t: t, reader: clients[0], stop: stop, editCounts: map[string]int{}}
+	t.Cleanup(load.workers.Wait)
+	for clientIndex, dialed := range clients {
+		for index := range documentsPerClient {
+			id := fmt.Sprintf("typed-%d-%d", clientIndex, index)
 			session, err := dialed.Open(id, client.SessionOptions{})
 			require.NoError(t, err)
 			_, err = session.Append(t.Context(), []byte("0"))
@@ -78,14 +87,27 @@ func (l *typists) logLongestAck(step string) {
 	l.longestAck = 0
 }
 
+// waitForProgress returns when every document has had two more acks, of which one was sent after the call.
+func (l *typists) waitForProgress() {
+	l.mutex.Lock()
+	before := maps.Clone(l.editCounts)
+	l.mutex.Unlock()
+	waitUntil(l.t, func(t *assert.CollectT) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for id, count := range l.editCounts {
+			assert.Greater(t, count, before[id]+1, id)
+		}
+	})
+}
+
 // stopAndVerify requires that each document has exactly its acknowledged edits, in order.
 func (l *typists) stopAndVerify() {
 	l.stop()
 	l.workers.Wait()
 	require.NotEmpty(l.t, l.editCounts)
-	reader := dialCluster(l.t, l.cluster, l.cluster.Nodes()[0])
 	for id, count := range l.editCounts {
-		page, err := reader.ReadAll(l.t.Context(), id, 0)
+		page, err := l.reader.ReadAll(l.t.Context(), id, 0)
 		require.NoError(l.t, err)
 		require.Len(l.t, page.Edits, count, id)
 		for index, edit := range page.Edits {

@@ -70,21 +70,30 @@ func Load(path string, flags *pflag.FlagSet) (*Config, error) {
 func formatKey(flagName string) string { return strings.ReplaceAll(flagName, "-", "_") }
 
 func applyFile(keys *pflag.FlagSet, path string) error {
+	values, err := readFile(path)
+	if err != nil {
+		return err
+	}
+	return applyValues(keys, values)
+}
+
+func readFile(path string) (values Values, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return errors.Unwrap(err)
+		return nil, errors.Unwrap(err)
 	}
 	if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
-		return err
+		return nil, err
 	}
-	var values map[string]any
-	if err := toml.Unmarshal(data, &values); err != nil {
-		if syntaxError, found := errors.AsType[*toml.DecodeError](err); found {
-			line, column := syntaxError.Position()
-			return fmt.Errorf("line %d, column %d: %w\n%s", line, column, err, syntaxError.String())
-		}
-		return err
+	err = toml.Unmarshal(data, &values)
+	if syntaxError, found := errors.AsType[*toml.DecodeError](err); found {
+		line, column := syntaxError.Position()
+		return nil, fmt.Errorf("line %d, column %d: %w\n%s", line, column, err, syntaxError.String())
 	}
+	return values, err
+}
+
+func applyValues(keys *pflag.FlagSet, values Values) (err error) {
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		key := keys.Lookup(strings.ToLower(strings.ReplaceAll(name, "_", "-")))
 		switch {

@@ -7,7 +7,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -16,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -50,40 +50,75 @@ func CreateAuthorityWithKey(directory string, key crypto.Signer) error {
 		NotAfter: time.Now().Add(authorityValidity),
 		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
-	return writeCertificate(directory, authorityName, template, key, nil)
+	certificate, err := signCertificate(template, key.Public(), template, key)
+	if err != nil {
+		return err
+	}
+	return writeCertificate(directory, authorityName, certificate, key)
 }
 
 // IssueNodeCertificate writes NODE.crt and NODE.key to outputDirectory, signed by the authority in
 // caDirectory. Peers ignore hosts, the DNS names and IP addresses that HTTPS clients verify. If
 // either file exists, it changes nothing and returns an error that wraps fs.ErrExist.
 func IssueNodeCertificate(caDirectory, outputDirectory, site, node string, hosts []string) error {
-	if err := errors.Join(checkName("site", site), checkName("node", node)); err != nil {
+	if err := CheckNames(site, node, hosts); err != nil {
 		return err
 	}
 	issuer, err := LoadAuthority(caDirectory)
 	if err != nil {
 		return err
 	}
+	certificate, key, err := issuer.createCertificate(site, node, hosts)
+	if err != nil {
+		return err
+	}
+	return writeCertificate(outputDirectory, node, certificate, key)
+}
+
+// IssueCertificate returns the content of the two files of IssueNodeCertificate. CheckNames must accept the arguments.
+func (a *Authority) IssueCertificate(site, node string, hosts []string) (certificatePEM, keyPEM []byte, err error) {
+	certificate, key, err := a.createCertificate(site, node, hosts)
+	if err != nil {
+		return nil, nil, err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	return pem.EncodeToMemory(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), err
+}
+
+func (a *Authority) createCertificate(site, node string, hosts []string) (*pem.Block, crypto.Signer, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: node, OrganizationalUnit: []string{site}},
 		NotAfter:    time.Now().Add(nodeValidity),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, host := range hosts {
-		if address := net.ParseIP(host); address != nil {
-			template.IPAddresses = append(template.IPAddresses, address)
-		} else if host == "" || strings.ContainsAny(host, ":/ ") {
-			return fmt.Errorf("host %q must be a DNS name or an IP address, without a scheme or port", host)
-		} else {
-			template.DNSNames = append(template.DNSNames, host)
-		}
-	}
+	setHosts(template, hosts)
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	return writeCertificate(outputDirectory, node, template, key, &issuer.certificate)
+	certificate, err := signCertificate(template, key.Public(), a.certificate.Leaf, a.certificate.PrivateKey)
+	return certificate, key, err
+}
+
+// CheckNames returns an error unless a node certificate can have these names.
+func CheckNames(site, node string, hosts []string) error {
+	err := errors.Join(checkName("site", site), checkName("node", node))
+	for _, host := range hosts {
+		isInvalid := func(character rune) bool {
+			return character <= ' ' || character > unicode.MaxASCII || strings.ContainsRune(":/[]\"'", character)
+		}
+		if net.ParseIP(host) == nil && (host == "" || strings.ContainsFunc(host, isInvalid)) {
+			err = errors.Join(err, fmt.Errorf("host %q must be a DNS name or an IP address, in ASCII and without a scheme or port", host))
+		}
+	}
+	return err
+}
+
+// IsIssuedBy reports whether an authority in the PEM file at path has signed certificate, which may have expired.
+func IsIssuedBy(certificate *x509.Certificate, path string) bool {
+	authorities, _, _ := loadAuthorities(path)
+	return slices.ContainsFunc(authorities, func(authority *x509.Certificate) bool { return certificate.CheckSignatureFrom(authority) == nil })
 }
 
 func checkName(kind, name string) error {
@@ -93,20 +128,19 @@ func checkName(kind, name string) error {
 	return nil
 }
 
-// writeCertificate signs template for key. A nil issuer makes it self-signed.
-func writeCertificate(directory, name string, template *x509.Certificate, key crypto.Signer, issuer *tls.Certificate) error {
-	parent, signer := template, crypto.PrivateKey(key)
-	if issuer != nil {
-		parent, signer = issuer.Leaf, issuer.PrivateKey
-	}
+func signCertificate(template *x509.Certificate, publicKey crypto.PublicKey, issuer *x509.Certificate, issuerKey crypto.PrivateKey) (*pem.Block, error) {
 	template.NotBefore = time.Now().Add(-clockSkewMargin)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer, publicKey, issuerKey)
 	if err != nil {
-		return fmt.Errorf("sign the certificate for %q: %w", name, err)
+		return nil, fmt.Errorf("sign the certificate for %q: %w", template.Subject.CommonName, err)
 	}
+	return &pem.Block{Type: "CERTIFICATE", Bytes: certificate}, nil
+}
+
+func writeCertificate(directory, name string, certificate *pem.Block, key crypto.Signer) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	prefix := filepath.Join(directory, name)
-	return pemfile.CreatePair(prefix+".key", key, prefix+".crt", &pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+	return pemfile.CreatePair(prefix+".key", key, prefix+".crt", certificate)
 }

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/x509"
+	"net"
 	"path/filepath"
 	"slices"
 
@@ -15,6 +16,23 @@ func ListHosts(certificate *x509.Certificate) []string {
 		hosts = append(hosts, address.String())
 	}
 	return hosts
+}
+
+func setHosts(certificate *x509.Certificate, hosts []string) {
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			certificate.IPAddresses = append(certificate.IPAddresses, address)
+		} else {
+			certificate.DNSNames = append(certificate.DNSNames, host)
+		}
+	}
+}
+
+// HasHosts reports whether certificate was issued with hosts.
+func HasHosts(certificate *x509.Certificate, hosts []string) bool {
+	expected := &x509.Certificate{}
+	setHosts(expected, hosts)
+	return slices.Equal(ListHosts(certificate), ListHosts(expected))
 }
 
 // ReadNodeHosts returns the hosts of the certificate that IssueNodeCertificate wrote to directory for node.

@@ -4,10 +4,14 @@ import (
 	_ "embed" // for the built-in map
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"github.com/bivane/fabric/internal/format/table"
 )
 
 //go:embed sites.csv
@@ -54,13 +58,13 @@ func Load(sitesFile, rttFile string) (*Map, error) {
 }
 
 func parseSites(content []byte) ([]Site, error) {
-	rows, err := parseTable(content)
+	rows, err := table.Parse(content)
 	if err != nil {
 		return nil, err
 	}
 	rows = rows[max(0, slices.IndexFunc(rows, isSiteHeader)):] // Title rows may precede the header.
 	columns := map[string]int{}
-	for index, title := range rows[0].cells {
+	for index, title := range rows[0].Cells {
 		title = strings.ReplaceAll(strings.ToLower(title), " ", "_")
 		if _, exists := columns[title]; exists && slices.Contains(siteColumns, title) {
 			return nil, fmt.Errorf("the header has the column %q twice", title)
@@ -75,17 +79,17 @@ func parseSites(content []byte) ([]Site, error) {
 	var sites []Site
 	lines := map[string]int{}
 	for _, record := range rows[1:] {
-		if len(record.cells) > len(rows[0].cells) {
-			return nil, fmt.Errorf("line %d has %d cells, but the header has %d", record.line, len(record.cells), len(rows[0].cells))
+		if len(record.Cells) > len(rows[0].Cells) {
+			return nil, fmt.Errorf("line %d has %d cells, but the header has %d", record.Line, len(record.Cells), len(rows[0].Cells))
 		}
-		site, err := parseSite(func(title string) string { return record.getCell(columns[title]) })
+		site, err := parseSite(func(title string) string { return record.GetCell(columns[title]) })
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", record.line, err)
+			return nil, fmt.Errorf("line %d: %w", record.Line, err)
 		}
 		if line, exists := lines[site.Name]; exists {
-			return nil, fmt.Errorf("line %d: site %q is already on line %d", record.line, site.Name, line)
+			return nil, fmt.Errorf("line %d: site %q is already on line %d", record.Line, site.Name, line)
 		}
-		lines[site.Name] = record.line
+		lines[site.Name] = record.Line
 		sites = append(sites, site)
 	}
 	if len(sites) == 0 {
@@ -94,8 +98,8 @@ func parseSites(content []byte) ([]Site, error) {
 	return sites, nil
 }
 
-func isSiteHeader(record row) bool {
-	return slices.ContainsFunc(record.cells, func(cell string) bool { return strings.EqualFold(cell, "latitude") })
+func isSiteHeader(record table.Row) bool {
+	return slices.ContainsFunc(record.Cells, func(cell string) bool { return strings.EqualFold(cell, "latitude") })
 }
 
 func parseSite(getCell func(title string) string) (Site, error) {
@@ -130,7 +134,7 @@ func parseSite(getCell func(title string) string) (Site, error) {
 
 // parseMeasurements reads a square matrix of milliseconds and averages its two directions.
 func parseMeasurements(content []byte, sites []Site) (*measurements, error) {
-	rows, err := parseTable(content)
+	rows, err := table.Parse(content)
 	if err != nil {
 		return nil, err
 	}
@@ -148,12 +152,12 @@ func parseMeasurements(content []byte, sites []Site) (*measurements, error) {
 			if from == to {
 				continue
 			}
-			milliseconds, err := parseNumber("RTT", record.getCell(column))
+			milliseconds, err := parseNumber("RTT", record.GetCell(column))
 			if err == nil && (milliseconds < 0 || milliseconds > maximumRTTMilliseconds) {
 				err = fmt.Errorf("RTT %g is not between 0 and %d ms", milliseconds, maximumRTTMilliseconds)
 			}
 			if err != nil {
-				return nil, fmt.Errorf("line %d, from %s to %s: %w", record.line, sites[from].Name, sites[to].Name, err)
+				return nil, fmt.Errorf("line %d, from %s to %s: %w", record.Line, sites[from].Name, sites[to].Name, err)
 			}
 			half := time.Duration(milliseconds * float64(time.Millisecond) / 2)
 			result.rtts[from][to] += half
@@ -165,8 +169,8 @@ func parseMeasurements(content []byte, sites []Site) (*measurements, error) {
 
 // locateSites returns the row and the column of each site. The matrix has site names in its first
 // row, and optionally in one column; without any names it follows the order of sites.
-func locateSites(rows []row, sites []Site) (siteRows []row, columns []int, err error) {
-	header := rows[0].cells
+func locateSites(rows []table.Row, sites []Site) (siteRows []table.Row, columns []int, err error) {
+	header := rows[0].Cells
 	if _, err := parseNumber("RTT", header[len(header)-1]); err == nil && len(rows) == len(sites) {
 		return rows, NewMap(sites).cities, nil
 	}
@@ -181,7 +185,7 @@ func locateSites(rows []row, sites []Site) (siteRows []row, columns []int, err e
 		}
 		rowIndex := column
 		if hasRowNames {
-			rowIndex = slices.IndexFunc(rows[1:], func(record row) bool { return record.getCell(nameColumn) == site.Name })
+			rowIndex = slices.IndexFunc(rows[1:], func(record table.Row) bool { return record.GetCell(nameColumn) == site.Name })
 		}
 		if rowIndex < 0 || rowIndex >= len(rows)-1 {
 			return nil, nil, fmt.Errorf("there is no row for site %q", site.Name)
@@ -192,12 +196,23 @@ func locateSites(rows []row, sites []Site) (siteRows []row, columns []int, err e
 }
 
 // findNameColumn returns the column of records that holds siteName, or else the first if that is not numeric.
-func findNameColumn(records []row, siteName string) (column int, found bool) {
+func findNameColumn(records []table.Row, siteName string) (column int, found bool) {
 	for _, record := range records {
-		if column := slices.Index(record.cells, siteName); column >= 0 {
+		if column := slices.Index(record.Cells, siteName); column >= 0 {
 			return column, true
 		}
 	}
-	_, err := parseNumber("RTT", records[len(records)-1].cells[0])
+	_, err := parseNumber("RTT", records[len(records)-1].Cells[0])
 	return 0, err != nil
+}
+
+var numberNormalizer = strings.NewReplacer(",", ".", "\u2212", "-")
+
+// parseNumber parses a finite number with a decimal point or a decimal comma.
+func parseNumber(name, cell string) (float64, error) {
+	number, err := strconv.ParseFloat(numberNormalizer.Replace(cell), 64)
+	if err != nil || math.IsNaN(number) || math.IsInf(number, 0) {
+		return 0, fmt.Errorf("%s %q is not a finite number", name, cell)
+	}
+	return number, nil
 }

@@ -1,13 +1,11 @@
-package geography
+// Package table reads the CSV files that people write.
+package table
 
 import (
 	"bytes"
 	"encoding/csv"
 	"errors"
-	"fmt"
 	"io"
-	"math"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -15,23 +13,23 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// row is a non-blank CSV record with trimmed cells and without trailing empty cells.
-type row struct {
-	line  int
-	cells []string
+// Row is a non-blank CSV record with trimmed cells and without trailing empty cells.
+type Row struct {
+	Line  int
+	Cells []string
 }
 
-// getCell returns the cell in the given column, or "" if the row is shorter.
-func (r row) getCell(column int) string {
-	if column >= len(r.cells) {
+// GetCell returns the cell in the given column, or "" if the row is shorter.
+func (r Row) GetCell(column int) string {
+	if column >= len(r.Cells) {
 		return ""
 	}
-	return r.cells[column]
+	return r.Cells[column]
 }
 
-// parseTable reads CSV as spreadsheets and editors save it: with a byte order mark, any line
+// Parse reads CSV as spreadsheets and editors save it: with a byte order mark, any line
 // ending, blank lines, comment lines, and commas, semicolons or tabs. It returns at least one row.
-func parseTable(content []byte) ([]row, error) {
+func Parse(content []byte) ([]Row, error) {
 	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err != nil || !utf8.Valid(content) || bytes.IndexByte(content, 0) >= 0 {
 		return nil, errors.New("the file is not UTF-8 or UTF-16 text; save it as CSV in UTF-8")
@@ -45,7 +43,7 @@ func parseTable(content []byte) ([]row, error) {
 	reader.Comment = '#'
 	reader.FieldsPerRecord = -1
 	reader.TrimLeadingSpace = reader.Comma != '\t'
-	var rows []row
+	var rows []Row
 	for {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -57,7 +55,7 @@ func parseTable(content []byte) ([]row, error) {
 		cells = trimCells(cells)
 		if len(cells) > 0 {
 			line, _ := reader.FieldPos(0)
-			rows = append(rows, row{line, cells})
+			rows = append(rows, Row{line, cells})
 		}
 	}
 	if len(rows) == 0 {
@@ -85,15 +83,4 @@ func detectDelimiter(text string) rune {
 		}
 	}
 	return ','
-}
-
-var numberNormalizer = strings.NewReplacer(",", ".", "\u2212", "-")
-
-// parseNumber parses a finite number with a decimal point or a decimal comma.
-func parseNumber(name, cell string) (float64, error) {
-	number, err := strconv.ParseFloat(numberNormalizer.Replace(cell), 64)
-	if err != nil || math.IsNaN(number) || math.IsInf(number, 0) {
-		return 0, fmt.Errorf("%s %q is not a finite number", name, cell)
-	}
-	return number, nil
 }
