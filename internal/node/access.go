@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/node/admin"
 )
 
@@ -80,7 +82,11 @@ func (n *node) trackTokenRequirements() {
 	n.fabric.Membership().PublishTokenRequirement(n.secrets.verifier != nil)
 	if n.secrets.verifier == nil {
 		n.updateMissingKeys()
-		n.fabric.Links().SubscribeState(func([]*wire.ClusterEntry) { n.updateMissingKeys() })
+		n.fabric.Links().SubscribeState(func(changed []*wire.ClusterEntry) {
+			if slices.ContainsFunc(changed, link.IsOtherThanBoot) {
+				n.updateMissingKeys()
+			}
+		})
 	}
 	n.publishAccess()
 }

@@ -13,7 +13,7 @@ const (
 	// that it lacks nothing. Each one takes a bit from the digest, so a proof keeps 64 bits.
 	maxSurplusCount = 64
 	// rowsPerBucket balances the size of a request against the surplus entries in its answer.
-	rowsPerBucket = 8
+	rowsPerBucket = 2
 )
 
 // digest is a 128-bit hash of an entry, or the exclusive or of several.

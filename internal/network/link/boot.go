@@ -56,6 +56,11 @@ func (p *Peer) GetPreviousBootID() (bootID uint64) {
 // GetStartCount returns the start counter of this boot.
 func (m *Manager) GetStartCount() uint64 { return m.localBoot.bootEntry.Version }
 
+// IsOtherThanBoot reports whether entry is no boot entry. Nearly all changes of a large cluster's state are boots.
+func IsOtherThanBoot(entry *wire.ClusterEntry) bool {
+	return !strings.HasPrefix(entry.Key, bootKeyPrefix)
+}
+
 // FindStartedNode returns the name and the site of the node whose boot entry is entry, or nil for another kind of entry.
 func FindStartedNode(entry *wire.ClusterEntry) *wire.Node {
 	name, isBoot := strings.CutPrefix(entry.Key, bootKeyPrefix)

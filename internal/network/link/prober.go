@@ -10,6 +10,12 @@ import (
 // round trip of a probe. On a shorter link the saving does not pay for the timer.
 const minAwaitedFrameRTT = 25 * time.Millisecond
 
+// On a host that is short of CPU, keepalives are up to maxKeepaliveStretch further apart. They are most of an idle node's load.
+const (
+	keepaliveStretchUnit = 250 * time.Millisecond
+	maxKeepaliveStretch  = 2 * timeouts.Keepalive
+)
+
 // prober sends the probes and keepalives of a control connection, and runs the peer's detector while
 // something waits for that connection.
 type prober struct {
@@ -97,10 +103,10 @@ func (r *prober) sendKeepalive(now time.Duration) {
 	if networkDelay > 0 && c.sent.hasAwaitedFrame() {
 		return
 	}
-	silence += 4 * networkDelay
+	silence += 4*networkDelay + p.manager.StretchInterval(keepaliveStretchUnit, maxKeepaliveStretch) - keepaliveStretchUnit
 	if p.IsSuspected() {
 		r.sendProbe()
-	} else if now-c.sent.progressAt >= silence && (p.watchCount > 0 || p.monitor.IsDiskStalled() || c.hasUnacknowledgedMessages()) {
+	} else if now-c.sent.progressAt >= silence && (p.watchCount > 0 || p.monitor.IsDiskStalled() || c.hasUnacknowledgedPayload()) {
 		r.isKeepaliveResponder = false
 		// No request waits, so the keepalive has a longer timeout than a probe.
 		r.sendProbe()

@@ -39,9 +39,9 @@ type frameBuilder struct {
 type sendWindow struct {
 	// number is the last frame that was sent, and acknowledgedNumber the last that the peer has received.
 	number, acknowledgedNumber uint64
-	// These are the first frame with the current hello, the last with a message, and the last that something
-	// waits on. Each is at most number+1, which is the frame in the builder.
-	helloNumber, lastMessageNumber, awaitedNumber uint64
+	// These are the first frame with the current hello, the last with a message, the last with one that is not maintenance, and
+	// the last that something waits on. Each is at most number+1, which is the frame in the builder.
+	helloNumber, lastMessageNumber, lastPayloadNumber, awaitedNumber uint64
 	// unacknowledged is in order of number, and unacknowledgedBytes the sum of its sizes. It omits the frames of
 	// a bulk connection that have no message, and those of a control connection beyond maxTrackedFrames.
 	unacknowledged      []sentFrame
@@ -78,6 +78,11 @@ func (c *connection) hasUnacknowledgedMessages() bool {
 	return c.sent.lastMessageNumber > c.sent.acknowledgedNumber || c.bulk.queuedCount > 0
 }
 
+// hasUnacknowledgedPayload ignores the overlay's messages. They are hints, whose loss nobody has to learn of.
+func (c *connection) hasUnacknowledgedPayload() bool {
+	return c.sent.lastPayloadNumber > c.sent.acknowledgedNumber || c.bulk.queuedCount > 0
+}
+
 // acknowledgeFrames records that frame number arrived, and returns its send time if that is tracked.
 func (c *connection) acknowledgeFrames(number uint64, now time.Duration) (sentAt time.Duration, isTracked bool) {
 	c.sent.acknowledgedNumber, c.sent.progressAt = number, now
@@ -107,6 +112,7 @@ func (c *connection) addToFrame(message *wire.Message, sizeBytes int) {
 	c.next.sizeBytes += sizeBytes
 	if !isMaintenance(message) {
 		c.next.payloadBytes += sizeBytes
+		c.sent.lastPayloadNumber = c.sent.getNextNumber()
 	}
 	c.sent.lastMessageNumber = c.sent.getNextNumber()
 	c.scheduleFrame()

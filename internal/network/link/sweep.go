@@ -15,6 +15,10 @@ const (
 	// for responderSilence, so a pair has one exchange and not two.
 	keepaliveSilence = timeouts.Keepalive - sweepInterval*3/4
 	responderSilence = timeouts.Keepalive + sweepInterval/2
+	// Timers are less than maxIdleLateness late on a host with CPU to spare. maxLatenessSample keeps one pause from counting for long.
+	maxIdleLateness     = 500 * time.Microsecond
+	maxLatenessSample   = 50 * time.Millisecond
+	latenessSampleCount = 4
 	// idleTimeout is long because a new connection costs two RTTs.
 	idleTimeout = 30 * time.Minute
 	// standbyTimeout closes the connection that lost a simultaneous dial.
@@ -31,6 +35,16 @@ type sweeper struct {
 	// timer is always pending, for dueAt.
 	timer *host.Timer
 	dueAt time.Duration
+	// meanLateness averages how late the last few sweeps have run.
+	meanLateness time.Duration
+}
+
+// StretchInterval returns how far apart the steps of optional upkeep should be now, if they are interval apart on an idle host.
+// The result grows up to maxInterval with the lateness of this node's timers. That shows a shortage of CPU even to a node that
+// has little work of its own, and whose queues are empty whenever it runs (I10).
+func (m *Manager) StretchInterval(interval, maxInterval time.Duration) time.Duration {
+	stretched := float64(interval) * float64(m.sweeper.meanLateness) / float64(maxIdleLateness)
+	return max(interval, min(time.Duration(stretched), maxInterval))
 }
 
 func (s *sweeper) scheduleSweep() {
@@ -42,6 +56,7 @@ func (s *sweeper) sweepLinks() {
 	m := s.manager
 	now, inputTime := m.env.Clock.Now(), m.tracker.GetInputTime()
 	lateness := now - s.dueAt
+	s.meanLateness += (min(lateness, maxLatenessSample) - s.meanLateness) / latenessSampleCount
 	s.scheduleSweep()
 	for _, p := range m.peers {
 		// After a local pause, acknowledgements may still wait in the socket buffers.

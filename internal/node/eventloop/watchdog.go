@@ -10,7 +10,13 @@ import (
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
-const checkInterval = 2 * timeouts.BusyDelay
+const (
+	checkInterval = 2 * timeouts.BusyDelay
+	// A process that uses less than 1/idleCPUDivisor of a core has no queue of goroutines, although the kernel may keep it
+	// waiting. Its checks only have to excuse a long wait, and frequent ones would be most of its load (I10).
+	idleCheckInterval = 8 * checkInterval
+	idleCPUDivisor    = 20
+)
 
 // WatchdogConfig connects a Watchdog to a process. Its functions are safe for concurrent use.
 type WatchdogConfig struct {
@@ -34,12 +40,14 @@ type Watchdog struct {
 	dueAt       time.Duration
 	// The process had used cpuTime at checkedAt.
 	checkedAt, cpuTime time.Duration
-	isRunning          atomic.Bool
+	// isRunning is false while the next check is idleCheckInterval away, so that HandleTurn can advance it.
+	isRunning     atomic.Bool
+	stopIdleTimer func()
 }
 
 // NewWatchdog returns a watchdog that uses one alarm.
 func NewWatchdog[A Alarm](config WatchdogConfig, newAlarm func(onExpiry func()) A) *Watchdog {
-	return &Watchdog{config: config, probe: NewInputProbe(newAlarm)}
+	return &Watchdog{config: config, probe: NewInputProbe(newAlarm), stopIdleTimer: func() {}}
 }
 
 // HandleTurn starts the watchdog at the first sign of load, because the loop may not run again for a long time.
@@ -51,15 +59,21 @@ func (w *Watchdog) HandleTurn(hasEvents bool, inputDelay time.Duration) {
 
 func (w *Watchdog) extendWatch() {
 	w.activeUntil.Store(int64(w.config.Now() + timeouts.BusyLifetime))
+	w.startChecks()
+}
+
+func (w *Watchdog) startChecks() {
 	if !w.isRunning.Swap(true) {
 		w.checkScheduler()
 	}
 }
 
 func (w *Watchdog) checkScheduler() {
-	now := w.config.Now()
+	w.stopIdleTimer()
+	now, checkedAt, cpuTime := w.config.Now(), w.checkedAt, w.cpuTime
 	delay := w.probe.MeasureDelay(now)
 	isStarved := delay >= checkInterval || w.dueAt != 0 && now-w.dueAt >= timeouts.BusyProbeStep
+	isOnSchedule := w.dueAt != 0 && now >= w.dueAt && w.config.Admission.GetStallDuration() == 0
 	if w.checkProcessWait(now) || isStarved {
 		w.extendWatch()
 		w.config.Admission.ExcuseStall()
@@ -69,6 +83,9 @@ func (w *Watchdog) checkScheduler() {
 		// The next check must not depend on this goroutine, which joins the others if it is preempted.
 		w.scheduleCheck(now, timeouts.BusyNoticeInterval)
 		w.config.AnswerUnread(host.NewBusyNotice(max(delay, checkInterval), w.config.Admission.GetStallDuration()))
+	case now < time.Duration(w.activeUntil.Load()) && isOnSchedule && w.cpuTime-cpuTime < (now-checkedAt)/idleCPUDivisor:
+		w.dueAt, w.stopIdleTimer = now+idleCheckInterval, w.config.AfterFunc(idleCheckInterval, w.startChecks)
+		w.isRunning.Store(false)
 	case now < time.Duration(w.activeUntil.Load()):
 		w.scheduleCheck(now, checkInterval)
 	default:

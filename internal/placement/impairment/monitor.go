@@ -29,6 +29,8 @@ const (
 	signFactor      = 16
 	maxSignDuration = time.Second
 	quietPeriod     = 3 * roundInterval
+	// A host that is short of CPU delays answers all the time, and the rounds would add to its load (I10).
+	maxQuietPeriod = 15 * time.Second
 	// A node asks its siblings once suspiciousRoundCount recent rounds have shown a delay. It tells them that it is
 	// healthy if fewer have, after healthyRoundCount conclusive rounds in a row without one.
 	suspiciousRoundCount = 2
@@ -278,7 +280,7 @@ func (m *Monitor) finishRound() {
 		m.hasSymptoms() || now < max(m.measuresUntil, m.adaptedAt) {
 		m.startRound()
 	} else {
-		m.normalRoundCount, m.quietUntil = 0, now+quietPeriod
+		m.normalRoundCount, m.quietUntil = 0, now+m.links.StretchInterval(quietPeriod, maxQuietPeriod)
 	}
 }
 

@@ -33,6 +33,8 @@ type voterTarget struct {
 	changedAt time.Duration
 	// isMajorityRule is the state of the cluster version's gate when count was computed.
 	isMajorityRule bool
+	// hasRaisedSetting is false while no node has ever had more than the default.
+	hasRaisedSetting bool
 }
 
 // GetVoterTarget returns the number of voters that every document converges to.
@@ -84,6 +86,7 @@ func (t *voterTarget) storeSetting(entry *wire.ClusterEntry) {
 	voterCount, _ := strconv.Atoi(count)
 	name := strings.TrimPrefix(entry.Key, settingKeyPrefix)
 	t.settings[name] = replicaSetting{&wire.Node{Name: name, Site: site}, voterCount}
+	t.hasRaisedSetting = t.hasRaisedSetting || voterCount > location.MinVoterCount
 }
 
 // publishOwnSetting supersedes an entry of an earlier boot, which an old disk learns only from its peers.
@@ -103,6 +106,9 @@ func (t *voterTarget) updateCount() bool {
 	t.publishOwnSetting()
 	r, highestCount, nodeCount, raisedCount := t.repairer, location.MinVoterCount, 0, 0
 	for _, setting := range t.settings {
+		if !t.hasRaisedSetting {
+			break // Each boot of a growing cluster would otherwise cost each node a visit of all nodes.
+		}
 		if r.Membership.IsLost(setting.node) {
 			continue
 		}
