@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -19,12 +21,20 @@ type backupFile struct {
 }
 
 func scanBackupFile(ctx context.Context, path string, visit func(*archive.Document)) (*backupFile, error) {
+	if path == standardStream {
+		return nil, errors.New("this command reads its file twice, so it cannot use standard input or output; name a file, such as ./-")
+	}
 	input, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer input.Close()
-	file := &backupFile{}
+	return scanBackup(ctx, input, path, visit)
+}
+
+// scanBackup starts its errors with name.
+func scanBackup(ctx context.Context, input io.Reader, name string, visit func(*archive.Document)) (file *backupFile, err error) {
+	file = &backupFile{}
 	file.Summary, err = archive.Scan(input, func(document *archive.Document) error {
 		if backup.LacksClientWindows(document) {
 			file.missingWindowsCount++
@@ -33,7 +43,7 @@ func scanBackupFile(ctx context.Context, path string, visit func(*archive.Docume
 		return ctx.Err()
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return file, nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +17,8 @@ const (
 	// minUploadBytesPerSecond sets the additional time for requests, whose progress sockets and proxies hide in their buffers.
 	minUploadBytesPerSecond = 100_000
 )
+
+var errStalled = errors.New("the node has sent nothing")
 
 // progressTransport fails a call only when no response makes progress. Concurrent calls share one link and
 // its connections, so the duration of one says nothing about the node.
@@ -52,7 +55,7 @@ func (t *progressTransport) waitForStall(ctx context.Context) error {
 		}
 		idleDuration := time.Since(time.UnixMilli(max(startUnixMs, t.lastReadUnixMs.Load())))
 		if idleDuration >= progressTimeout+time.Duration(t.uploadBytes.Load()/minUploadBytesPerSecond)*time.Second {
-			return fmt.Errorf("the node has sent nothing for %s", idleDuration.Round(time.Second))
+			return fmt.Errorf("%w for %s", errStalled, idleDuration.Round(time.Second))
 		}
 	}
 }

@@ -70,7 +70,10 @@ func newRestoreCommand() *cobra.Command {
 		}
 		defer file.Close()
 		cluster, err := flags.runWithProgress(command,
-			func(cluster *backup.Cluster) error { return cluster.RestoreBackup(command.Context(), file, options) },
+			func(cluster *backup.Cluster) error {
+				cluster.Call = retryAcrossRestarts(cluster.Call)
+				return cluster.RestoreBackup(command.Context(), file, options)
+			},
 			func(*backup.Progress) string {
 				return fmt.Sprintf("the backup has %d documents", summary.DocumentCount)
 			})

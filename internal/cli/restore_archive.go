@@ -73,6 +73,7 @@ func (f *archiveFlags) runRestore(command *cobra.Command, flags *bulkFlags, opti
 	}
 	cluster, err := flags.runWithProgress(command,
 		func(cluster *backup.Cluster) error {
+			cluster.Call = retryAcrossRestarts(cluster.Call)
 			return cluster.RestoreArchive(command.Context(), source, options, &restored)
 		}, describeSkipped)
 	if err != nil {

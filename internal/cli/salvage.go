@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,9 @@ With FILE, copy each from its most recent replica to a new backup file, which "b
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		if *shouldDiscard && len(paths)+len(*documentIDs) == 0 {
 			return errors.New("--discard needs a FILE that saves the replicas first, or --document")
+		}
+		if slices.Contains(paths, standardStream) {
+			return errors.New("FILE is read back before any replica is discarded, so it cannot be standard output")
 		}
 		histories := []*backup.Salvaged{}
 		cluster, err := flags.runWithProgress(command, func(cluster *backup.Cluster) error {

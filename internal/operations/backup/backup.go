@@ -3,7 +3,11 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,9 +30,19 @@ const (
 
 var errReplaced = errors.New("a snapshot, restore or revival replaced the document's edits during each attempt to copy it")
 
+// InterruptedError says that a backup has ended early. Its output is a valid file with the documents so far, and with a failure in its summary.
+type InterruptedError struct{ error }
+
+func (e InterruptedError) Unwrap() error { return e.error }
+
 // WriteBackup copies the documents of partition to output. Each is a consistent prefix with every
 // edit that was acknowledged before the call. The summary lists those that could not be read.
 func (c *Cluster) WriteBackup(ctx context.Context, output *archive.Writer, partition Partition) error {
+	return c.ResumeBackup(ctx, output, partition, nil)
+}
+
+// ResumeBackup is WriteBackup, but takes the documents of an earlier file from that, unless it is nil. The result is as of that file's start.
+func (c *Cluster) ResumeBackup(ctx context.Context, output *archive.Writer, partition Partition, earlier io.Reader) error {
 	summary := &archive.Summary{
 		StartedAt:      time.Now().UTC().Format(time.RFC3339),
 		PartitionIndex: uint32(partition.Index), PartitionCount: uint32(partition.Count),
@@ -40,10 +54,18 @@ func (c *Cluster) WriteBackup(ctx context.Context, output *archive.Writer, parti
 	if listed.WireVersion != link.WireVersion {
 		return errOtherRelease
 	}
+	summary.ClusterId = listed.ClusterId
+	copiedIDs, err := c.copyEarlierFile(ctx, earlier, output, summary)
+	if err != nil {
+		return err
+	}
 	c.reportListingGap(listed.ListingGap)
 	largeDocuments := semaphore.NewWeighted(maxPendingBytes)
 	var outputMutex sync.Mutex
 	err = c.visitDocuments(ctx, partition, func(ctx context.Context, listed *wire.KeyedRecord) error {
+		if len(copiedIDs) > 0 && copiedIDs[hashID(location.DocumentID(listed.Key))] {
+			return nil
+		}
 		document, err := c.copyDocument(ctx, listed, largeDocuments)
 		outputMutex.Lock()
 		defer outputMutex.Unlock()
@@ -61,12 +83,49 @@ func (c *Cluster) WriteBackup(ctx context.Context, output *archive.Writer, parti
 		c.Progress.DocumentCount.Add(1)
 		return output.WriteDocument(document)
 	})
-	if err != nil {
-		return err
-	}
 	summary.DocumentCount = c.Progress.DocumentCount.Load()
 	summary.FailureCount, summary.Failures = c.Progress.FailureCount.Load(), c.ListFailures()
-	return output.Finish(summary)
+	if err == nil {
+		return output.Finish(summary)
+	}
+	if _, isCallError := errors.AsType[callError](err); !isCallError || summary.DocumentCount == 0 {
+		return err
+	}
+	summary.FailureCount++
+	summary.Failures = slices.Insert(summary.Failures, 0, "any number of documents are missing, because the backup was interrupted: "+err.Error())
+	if finishErr := output.Finish(summary); finishErr != nil {
+		return errors.Join(err, finishErr)
+	}
+	return InterruptedError{err}
+}
+
+// hashID lets the IDs of 20 million documents fit in under a gigabyte.
+func hashID(documentID string) [16]byte {
+	sum := sha256.Sum256([]byte(documentID))
+	return [16]byte(sum[:])
+}
+
+// copyEarlierFile returns the documents of earlier, and gives summary its start.
+func (c *Cluster) copyEarlierFile(ctx context.Context, earlier io.Reader, output *archive.Writer, summary *archive.Summary) (map[[16]byte]bool, error) {
+	if earlier == nil {
+		return nil, nil
+	}
+	copiedIDs := map[[16]byte]bool{}
+	previous, err := archive.Scan(earlier, func(document *archive.Document) error {
+		copiedIDs[hashID(document.Id)] = true
+		c.Progress.DocumentCount.Add(1)
+		return cmp.Or(output.WriteDocument(document), ctx.Err())
+	})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("read the file to resume: %w", err)
+	case previous.ClusterId != summary.ClusterId || summary.ClusterId == 0:
+		return nil, errors.New("the file to resume is from another cluster, or from a release that did not record its cluster")
+	case previous.PartitionIndex != summary.PartitionIndex || previous.PartitionCount != summary.PartitionCount:
+		return nil, fmt.Errorf("the file to resume needs --part %d/%d", previous.PartitionIndex+1, previous.PartitionCount)
+	}
+	summary.StartedAt = previous.StartedAt
+	return copiedIDs, nil
 }
 
 func (c *Cluster) copyDocument(

@@ -226,8 +226,10 @@ type Summary struct {
 	// in the files of releases that did not record it.
 	PartitionIndex uint32 `protobuf:"varint,7,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"`
 	PartitionCount uint32 `protobuf:"varint,8,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// 0 in the files of releases that did not record it.
+	ClusterId     uint64 `protobuf:"fixed64,520,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -316,6 +318,13 @@ func (x *Summary) GetPartitionCount() uint32 {
 	return 0
 }
 
+func (x *Summary) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 var File_bivane_backup_v1_archive_proto protoreflect.FileDescriptor
 
 const file_bivane_backup_v1_archive_proto_rawDesc = "" +
@@ -333,7 +342,7 @@ const file_bivane_backup_v1_archive_proto_rawDesc = "" +
 	"owner_site\x18\x03 \x01(\tR\townerSite\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05parts\x18\x05 \x03(\fR\x05parts\x12\x1c\n" +
-	"\tresidency\x18\x06 \x01(\tR\tresidency\"\xad\x02\n" +
+	"\tresidency\x18\x06 \x01(\tR\tresidency\"\xcd\x02\n" +
 	"\aSummary\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\tR\tstartedAt\x12%\n" +
@@ -344,7 +353,9 @@ const file_bivane_backup_v1_archive_proto_rawDesc = "" +
 	"lost_count\x18\x05 \x01(\x04R\tlostCount\x12*\n" +
 	"\x11lost_document_ids\x18\x06 \x03(\tR\x0flostDocumentIds\x12'\n" +
 	"\x0fpartition_index\x18\a \x01(\rR\x0epartitionIndex\x12'\n" +
-	"\x0fpartition_count\x18\b \x01(\rR\x0epartitionCountB=Z;github.com/bivane/fabric/internal/operations/backup/archiveb\x06proto3"
+	"\x0fpartition_count\x18\b \x01(\rR\x0epartitionCount\x12\x1e\n" +
+	"\n" +
+	"cluster_id\x18\x88\x04 \x01(\x06R\tclusterIdB=Z;github.com/bivane/fabric/internal/operations/backup/archiveb\x06proto3"
 
 var (
 	file_bivane_backup_v1_archive_proto_rawDescOnce sync.Once
