@@ -93,7 +93,7 @@ func (g *generator) runStages(ctx context.Context, setStage func(Stage)) error {
 	}
 	setStage(Opening)
 	g.assignConnections()
-	if err := g.forEachDocument(ctx, (*document).openBeforeWarmup); err != nil {
+	if err := g.prepareDocuments(ctx, (*document).openBeforeWarmup); err != nil {
 		return fmt.Errorf("open sessions: %w", err)
 	}
 	for _, document := range g.documents {
@@ -122,7 +122,7 @@ func (g *generator) runStages(ctx context.Context, setStage func(Stage)) error {
 
 // preloadDocuments loads the stored documents last, so that the nodes have closed the others when their sessions start.
 func (g *generator) preloadDocuments(ctx context.Context) error {
-	if err := g.forEachDocument(ctx, (*document).preloadContent); err != nil {
+	if err := g.prepareDocuments(ctx, (*document).preloadContent); err != nil {
 		return err
 	}
 	err := g.runConcurrently(ctx, g.stored.listDocuments(g.stored.buildEmpty), g.job.StoredConcurrency, preloadTimeout, (*document).preloadContent)

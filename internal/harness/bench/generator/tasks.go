@@ -48,6 +48,11 @@ func (g *generator) forEachDocument(ctx context.Context, action func(*document, 
 	return g.runConcurrently(ctx, slices.Values(g.documents), g.job.Concurrency, stageTimeout, action)
 }
 
+// prepareDocuments is forEachDocument for the stages in which other hosts may still be loading.
+func (g *generator) prepareDocuments(ctx context.Context, action func(*document, context.Context) error) error {
+	return g.runConcurrently(ctx, slices.Values(g.documents), g.job.Concurrency, preloadTimeout, action)
+}
+
 // runConcurrently cancels the actions' context at the first error, and when no response has arrived for timeout.
 func (g *generator) runConcurrently(
 	ctx context.Context, documents iter.Seq[*document], concurrency int, timeout time.Duration, action func(*document, context.Context) error,

@@ -2,7 +2,7 @@ package result
 
 import "time"
 
-// PhaseNames lists the phases of a run in their order. A host waits for the others before "run".
+// PhaseNames lists the phases of a run in their order. A host waits for the others before "load" and "run".
 var PhaseNames = []string{"start", "load", "open", "run", "verify"}
 
 // HostPhase is what one host used from the start to the end of its part of a phase.

@@ -30,8 +30,8 @@ const (
 	concurrencyPerNode = 32
 	minConcurrency     = 512
 	maxConcurrency     = 2048
-	// maxClusterConcurrency bounds the sum over all hosts.
-	maxClusterConcurrency = 16384
+	// These bound the sums over all hosts, which would otherwise overload the node with the most home shards.
+	maxClusterConcurrency, maxClusterStoredConcurrency = 16384, 40_000
 	// A small stored document mostly waits for distant sites, so a processor needs this many to stay busy.
 	storedConcurrencyPerProcessor = 160
 )
@@ -74,8 +74,11 @@ func (r *runner) startGenerators() error {
 	for range r.plan.ListStoredDocuments(r.nodeHosts, r.HostIndex) {
 		r.generators.documentCount++
 	}
-	hostConcurrency := min(max(minConcurrency, concurrencyPerNode*len(r.nodes)), maxConcurrency, maxClusterConcurrency/r.countHosts())
-	job.Concurrency, job.StoredConcurrency = 1+hostConcurrency/job.Count, 1+storedConcurrencyPerProcessor*runtime.GOMAXPROCS(0)/job.Count
+	// In proportion to their documents, the hosts finish together.
+	share := float64(r.generators.documentCount) / float64(max(1, r.plan.DocumentCount))
+	hostConcurrency := min(max(minConcurrency, concurrencyPerNode*len(r.nodes)), maxConcurrency, int(share*maxClusterConcurrency))
+	storedConcurrency := min(storedConcurrencyPerProcessor*runtime.GOMAXPROCS(0), int(share*maxClusterStoredConcurrency))
+	job.Concurrency, job.StoredConcurrency = 1+hostConcurrency/job.Count, 1+storedConcurrency/job.Count
 	for job.Index = range job.Count {
 		command := exec.Command(r.GeneratorCommand[0], r.GeneratorCommand[1:]...)
 		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", job.Processors))

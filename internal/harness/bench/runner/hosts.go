@@ -14,16 +14,27 @@ import (
 // Hosts send each other no commands. Each appends the time at which it is ready, or has finished, to
 // a document in the cluster under test, and reads the times of the others from there.
 const (
+	startedDocumentID  = "bivane-bench:started"
 	readyDocumentID    = "bivane-bench:ready"
 	finishedDocumentID = "bivane-bench:finished"
 
 	barrierTimeout      = 30 * time.Minute
 	barrierPollInterval = 250 * time.Millisecond
 	// barrierRequestTimeout ends the wait if the cluster no longer works.
-	barrierRequestTimeout = time.Minute
+	barrierRequestTimeout = 5 * time.Minute
 	// barrierDelay is the time in which every host notices the last arrival.
 	barrierDelay = 3 * time.Second
 )
+
+// waitForOtherStarts keeps this host's load from delaying the start of another.
+func (r *runner) waitForOtherStarts(ctx context.Context) error {
+	if len(r.Hosts) > 1 {
+		if _, err := r.passBarrier(ctx, startedDocumentID); err != nil {
+			return fmt.Errorf("wait until the other hosts have started: %w", err)
+		}
+	}
+	return nil
+}
 
 // agreeOnStart returns the start of warmup: StartAt, or later if any host is not ready by then.
 func (r *runner) agreeOnStart(ctx context.Context) (time.Time, error) {

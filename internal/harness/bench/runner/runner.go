@@ -116,6 +116,10 @@ func RunScenario(ctx context.Context, s *scenario.Scenario, options Options) (*r
 		return nil, errors.Join(context.Cause(ctx), fmt.Errorf("start the cluster: %w", err))
 	}
 	r.finishPhase("start")
+	if err := r.waitForOtherStarts(ctx); err != nil {
+		return nil, err
+	}
+	r.phaseStart = r.sampleUsage()
 	r.generators, r.progressSample = newGeneratorSet(cancel), r.phaseStart
 	defer r.generators.stopAll()
 	if err := r.startGenerators(); err != nil {

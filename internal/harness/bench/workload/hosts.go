@@ -25,9 +25,10 @@ const (
 
 const maxHostsPerRegion = 4
 
-// The assumed shares of a run's CPU time. That of the owners includes their clients. That of idle nodes is for each node of a site.
+// The assumed shares of a run's CPU time. That of the owners includes their clients. That of idle nodes, which includes
+// their home shards, is for each node of a site.
 const (
-	idleNodeShare = 0.03
+	idleNodeShare = 0.12
 	ownerShare    = 0.6
 	replicaShare  = 0.1
 )
