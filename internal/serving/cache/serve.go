@@ -90,6 +90,10 @@ func (c *Cache) addSmallPage(site *link.Peer, key string, needed span, confirmed
 	if needed.isEmpty() {
 		return true
 	}
+	// Few edits can be large ones, which each reader would otherwise read from the store in vain, at the priority of a commit.
+	if d := c.documents[key]; d != nil && (len(d.transfers) > 0 || d.findSegment(needed.Position) != nil) {
+		return false
+	}
 	page, fragment := c.sources.ReadReplica(key, needed.Position, needed.endSeq)
 	if !needed.isSmallPage(page, fragment) || site.GetQueue(admission.Read).IsOverfull(page.SizeVT()) {
 		return false
