@@ -47,3 +47,24 @@ waited in their own. They are now refused only from 2 s. Seeds 1 and 2 went from
 
 Answering a lone empty read in its confirmation's event moved the write to its client ahead of edits. In the load `reads`, the delay of commits rose from about 40 to 300 ms,
 and seed 1 fell to 776 of 914 reads a second. Only opens now take that path, and seed 1 has 1,012. The cost is capacity for empty reads: seeds 3 to 8 had 700 to 1,220 a second, and have 560 to 770, as before the shortcut.
+
+## The false failovers in `downloads`
+
+The simulator's CPU costs, summed by call stack, showed that half of the owner's event loop went into `addSmallPage`. It reads a few edits straight from the replica in case they are small, and
+did so for every confirmation although the first edit had 1.6 MB. Each such read searched the log over parts of 128 KiB. One frame that confirmed 20 reads took 28 ms, or 840 ms at a slowdown of 30, which the peers took for a hang.
+A read now uses the cache if that has or is loading its start.
+
+| `downloads`, seeds 1 to 8 | seeds with false failovers | late answers | the typist's p90, ms |
+|---|---|---|---|
+| Before | 2 (92 and 192 failovers) | 1 | 394 to 5,305 |
+| After | 0, and none in seeds 9 to 16 | 0 | 157 to 1,368 |
+
+Seeds 1 to 54 of all loads, 10 s each, then had no false failover and no late answer. Eight missed the goodput, two the later latency, and one had a single false repair.
+
+## What limits the goodput of a storm
+
+In seed 23, 500 clients arrive at a node with a slowdown of 40. Their TLS handshakes alone need 10 s of its CPU, which is the whole measurement, and the capacity is measured without them. No scheduling can meet 85% there.
+The node is not at that limit either. In 10 s it spent 23% on 108 handshakes, and 17% on accepting and closing 1,225 dials, most of which had waited for 2 s and were dialled again (with the attempt below).
+
+An attempt kept at most 250 ms of handshakes in the queue of the class Read, so that a burst no longer makes the node refuse the opens of clients that have connected. Refusals fell by 59 to 99%, and the goodput of `opens` changed by -3 to +33%. But the goodput
+of the five failing storms and returns changed by -19 to +1%, because more dials expired. It was not kept. The next step is to leave dials in the kernel's queue while the admitted ones need more than 2 s.

@@ -91,7 +91,10 @@ func expectBrokenBounds(t *testing.T, config OverloadConfig, firstSeed uint64, k
 func TestDownloadsFromAVerySlowNodeCauseNoFailover(t *testing.T) {
 	t.Parallel()
 	config := OverloadConfig{Load: "downloads", Duration: 10 * time.Second, CPUSlowdown: 40}
-	expectBrokenBounds(t, config, 15, "false failover", "late answer", "low goodput", "slow drain")
+	for _, seed := range []uint64{15, 16} {
+		_, bounds := runOverloadSeed(t, config, seed)
+		require.Empty(t, bounds, "seed %d", seed)
+	}
 }
 
 func TestCreationsKeepTheirGoodputAtAVerySlowNode(t *testing.T) {
