@@ -23,7 +23,7 @@ const (
 	maxReserveWait = reserveTimeout * 3 / 4
 	// followerCost is the CPU time that a move costs a new voter. ownerCost adds the election, the
 	// publication of the record and the subscriptions that follow.
-	followerCost = 80 * time.Microsecond
+	followerCost = 60 * time.Microsecond
 	ownerCost    = 2500 * time.Microsecond
 	// A node with edits needs 20 s to admit maxMoveBacklog owners.
 	maxMoveBacklog = int(20 * time.Second / (3 * ownerCost))

@@ -43,10 +43,11 @@ func (q *redialQueue) dialNext() {
 	if len(q.peers) == 0 {
 		return
 	}
-	q.timer.Reset(backgroundDialInterval)
+	interval := backgroundDialInterval
 	if !m.ShouldDeferDials() {
-		q.timer.RunWithin(maxBackgroundRedialDelay / time.Duration(len(q.peers)))
+		interval = min(interval, maxBackgroundRedialDelay/time.Duration(len(q.peers)))
 	}
+	q.timer.Reset(m.StretchInterval(interval, timeouts.MaxRedialDelay))
 	index := slices.IndexFunc(q.peers, func(p *Peer) bool {
 		return p.control == nil && m.env.Clock.Now()-p.dialler.dialledAt >= minBackgroundRedialDelay
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
@@ -40,10 +41,10 @@ type sweeper struct {
 }
 
 // StretchInterval returns how far apart the steps of optional upkeep should be now, if they are interval apart on an idle host.
-// The result grows up to maxInterval with the lateness of this node's timers. That shows a shortage of CPU even to a node that
-// has little work of its own, and whose queues are empty whenever it runs (I10).
+// The result grows up to maxInterval with the delay of the event loop and with the lateness of this node's timers. That shows a shortage of
+// CPU even to a node that has little work of its own, and whose queues are empty whenever it runs (I10).
 func (m *Manager) StretchInterval(interval, maxInterval time.Duration) time.Duration {
-	stretched := float64(interval) * float64(m.sweeper.meanLateness) / float64(maxIdleLateness)
+	stretched := float64(interval) * float64(max(m.sweeper.meanLateness, m.env.Admission.GetDelay(admission.Edit))) / float64(maxIdleLateness)
 	return max(interval, min(time.Duration(stretched), maxInterval))
 }
 
