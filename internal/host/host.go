@@ -36,6 +36,9 @@ type Environment struct {
 	Allocate func(capacityBytes int, done func([]byte))
 	// RunBlocking runs work outside the event loop, and then done in a later event. work shares no mutable state with the loop.
 	RunBlocking func(work, done func())
+	// RunBeside, unless it is nil, runs background on another processor while the caller runs foreground, and returns when both have.
+	// They share no mutable state. It is for the start of a boot, before the event loop runs.
+	RunBeside func(foreground, background func())
 	// ClusterVersion is opened by the links, before the node handles a message that depends on it.
 	ClusterVersion version.Gate
 	// ArchiveIDs has, by residency, the ID of the archive of such documents, if they have one. A new bucket has a higher ID, and

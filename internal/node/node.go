@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -205,6 +206,12 @@ func (n *node) startFabric(context.Context) (err error) {
 				n.loop.Admission().Post(admission.Read, done)
 			}()
 		},
+		RunBeside: func(foreground, background func()) {
+			var group sync.WaitGroup
+			defer group.Wait()
+			group.Go(background)
+			foreground()
+		},
 		Allocate: func(capacityBytes int, done func([]byte)) {
 			go func() {
 				buffer := allocation.MakeSlice[byte](capacityBytes)
@@ -219,7 +226,10 @@ func (n *node) startFabric(context.Context) (err error) {
 	n.env.BootID = n.env.NewID()
 	n.env.Clock.SetNow(n.loop.Now())
 	n.updateWallTime()
+	// Most of what the start allocates is the catalog, so collections would only take a processor from its load.
+	previousPercent := debug.SetGCPercent(-1)
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
+	debug.SetGCPercent(previousPercent)
 	if label := n.fabric.Engine().Catalog().GetMissingLabel(); label != "" {
 		return fmt.Errorf("labels lacks %q, and the node has replicas with that residency: start it with the label, and drain it first", label)
 	}

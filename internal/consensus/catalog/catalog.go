@@ -30,15 +30,13 @@ type Catalog struct {
 	OnWrite func(key string, state *wire.ReplicaState)
 
 	env *host.Environment
-	// pinned holds the states of the loaded replicas, which may be newer than the stored ones.
-	pinned map[string]*wire.ReplicaState
 	// claims is nil while no replica is claimed.
 	claims map[string]*Claim
 	// dirtyKeys has the keys of the pinned states that have been written in this turn, perhaps several times each.
 	dirtyKeys []string
 	entries   entryTable
 	nodes     *nodeTable
-	cache     *stateCache
+	cache     stateCache
 	index     placementIndex
 	marks     recoveryMarks
 	pointers  pointerFilter
@@ -55,22 +53,16 @@ type Catalog struct {
 func Open(env *host.Environment, links *link.Manager) *Catalog {
 	nodes := &nodeTable{indexes: map[string]uint64{}}
 	c := &Catalog{
-		env: env, pinned: map[string]*wire.ReplicaState{}, nodes: nodes, cache: newStateCache(env.Clock),
+		env: env, nodes: nodes,
 		index:           placementIndex{links: links, nodes: nodes, placements: map[string]*Placement{}, sharedCounts: link.WatchCounts{}},
 		dormantGroupIDs: map[string][]uint64{}, inactive: map[Lifecycle]map[string][]*wire.ReplicaState{},
 	}
+	c.cache.purgeTimer = env.Clock.NewTimer(c.purgeCache)
 	c.loadInactive(Unregistered)
 	c.loadInactive(Quarantined)
 	c.loadDormant()
 	c.loadPointerFilter()
-	c.scanTable(Active, "", func(key string, value []byte) bool {
-		added := c.setEntry(key, value)
-		state := c.decodeEntry(added)
-		c.indexEntry(added, state)
-		c.checkLabel(state.Record.Configuration)
-		c.counts.Active++
-		return true
-	})
+	c.loadEntries()
 	c.loadMarks()
 	return c
 }
@@ -115,21 +107,22 @@ func (c *Catalog) scanTable(lifecycle Lifecycle, start string, visit func(key st
 // HasState reports whether key has an active replica.
 func (c *Catalog) HasState(key string) bool { return c.entries.findEntry(key) != nil }
 
+// HasTail returns wire.ReplicaState.HasTail of the stored state of key, which it does not decode.
+func (c *Catalog) HasTail(key string) bool {
+	found := c.entries.findEntry(key)
+	return found != nil && found.hasFlag(flagHasTail)
+}
+
 // FindState returns the current state of the active replica of key, or nil. Within a turn it returns the same one.
 func (c *Catalog) FindState(key string) *wire.ReplicaState {
-	if state := c.pinned[key]; state != nil {
-		return state
-	}
-	if state := c.cache.states[key]; state != nil {
-		return state
-	}
 	found := c.entries.findEntry(key)
 	if found == nil {
 		return nil
 	}
-	state := c.decodeEntry(found)
-	c.cache.addState(key, state)
-	return state
+	if found.state == nil {
+		c.cacheState(found, c.decodeEntry(found))
+	}
+	return found.state
 }
 
 // FindRecord returns the record of the active replica of key, or else its forwarding pointer, or nil.
@@ -170,16 +163,15 @@ func (c *Catalog) indexEntry(e *entry, state *wire.ReplicaState) {
 // PinState keeps state in memory as the current one of key until UnpinState. Its loaded replica changes it in place.
 func (c *Catalog) PinState(key string, state *wire.ReplicaState) {
 	c.RevokeClaim(key)
-	delete(c.cache.states, key)
-	c.pinned[key] = state
-	c.entries.findEntry(key).flags |= flagPinned
+	pinned := c.entries.findEntry(key)
+	pinned.state, pinned.flags = state, pinned.flags|flagPinned
 }
 
 // UnpinState makes the stored state of key the current one again.
 func (c *Catalog) UnpinState(key string) {
 	c.storeIfDirty(key)
-	delete(c.pinned, key)
-	c.entries.findEntry(key).flags &^= flagPinned
+	unpinned := c.entries.findEntry(key)
+	unpinned.state, unpinned.flags = nil, unpinned.flags&^flagPinned
 }
 
 // WriteState stores the state of the active replica of key. A pinned one is encoded only once, at the end of the turn.
@@ -206,13 +198,14 @@ func (c *Catalog) storeDirtyStates() {
 
 func (c *Catalog) storeIfDirty(key string) {
 	if found := c.entries.findEntry(key); found != nil && found.hasFlag(flagDirty) {
-		c.storeState(key, c.pinned[key])
+		c.storeState(key, found.state)
 	}
 }
 
 func (c *Catalog) storeState(key string, state *wire.ReplicaState) {
-	if c.RevokeClaim(key); !c.writeEntry(key, state).hasFlag(flagPinned) {
-		c.cache.addState(key, state)
+	c.RevokeClaim(key)
+	if written := c.writeEntry(key, state); !written.hasFlag(flagPinned) {
+		c.cacheState(written, state)
 	}
 }
 
@@ -242,7 +235,7 @@ func (c *Catalog) CreateState(key string, state *wire.ReplicaState) {
 	c.WriteState(key, state)
 	c.counts.Active++
 	// The next lookup decodes a state that shares its nodes.
-	delete(c.cache.states, key)
+	c.entries.findEntry(key).state = nil
 }
 
 // DeleteState deletes the active replica of key, which is not pinned. Its data stays.
@@ -254,6 +247,5 @@ func (c *Catalog) DeleteState(key string) {
 	}
 	c.index.setPlacement(deleted, nil)
 	c.entries.deleteEntry(key)
-	delete(c.cache.states, key)
 	c.env.Disk.Delete(Active.Table().Key(key))
 }

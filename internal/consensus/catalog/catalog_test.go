@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
@@ -41,7 +43,7 @@ func newFixture() fixture {
 	env := &host.Environment{
 		Admission: admission.New(admission.Config{Clock: clock, Now: clock.Now, Wake: func() {}}),
 		Self:      newNode(0), BootID: 1, Clock: clock, Random: rand.New(rand.NewPCG(1, 1)), Network: silentNetwork{},
-		Disk: host.NewDisk(memory.New(func(uint64) {}), clock), Logger: slog.New(slog.DiscardHandler),
+		Disk: host.NewDisk(memory.New(func(uint64) {}), clock), Logger: slog.New(slog.DiscardHandler), Signer: world.Signer{Self: newNode(0)},
 	}
 	links := link.NewManager(env, nil)
 	return fixture{Open(env, links), links}
@@ -102,7 +104,7 @@ func TestIndexesAndCountsEqualAScanAfterRandomChanges(t *testing.T) {
 		if expected[key] = state.CloneVT(); state == nil {
 			delete(expected, key)
 		}
-		f.cache.states = nil
+		f.purgeCache()
 		require.True(t, proto.Equal(state, f.FindState(key)), "%v", f.FindState(key))
 		filterKeys := func(isIncluded func(*wire.ReplicaState) bool) []string {
 			return slices.DeleteFunc(append([]string{}, sortByPosition(slices.Collect(maps.Keys(expected)))...), func(key string) bool { return !isIncluded(expected[key]) })
@@ -130,11 +132,19 @@ func TestPinnedStateIsCurrentBeforeItIsWritten(t *testing.T) {
 	f.PinState("key", state)
 	state.PublishedIndex = 0
 	require.Zero(t, f.FindState("key").PublishedIndex)
-	require.Equal(t, []string{"key"}, f.selectKeys(Selection{IncludesPending: true}))
 
 	f.UnpinState("key")
 	require.EqualValues(t, 1, f.FindState("key").PublishedIndex)
 	require.Empty(t, f.selectKeys(Selection{IncludesPending: true}))
+}
+
+func TestSweepSeesAWriteOfAPinnedStateBeforeItIsStored(t *testing.T) {
+	f, state := newFixture(), newState(0, 1, 2)
+	f.CreateState("key", state)
+	f.PinState("key", state)
+	state.PublishedIndex = 0
+	f.WriteState("key", state)
+	require.Equal(t, []string{"key"}, f.selectKeys(Selection{IncludesPending: true}))
 }
 
 func TestEachLifecycleSurvivesARestart(t *testing.T) {
@@ -274,7 +284,7 @@ func BenchmarkCatalog(b *testing.B) {
 		for b.Loop() {
 			key := keys[random.IntN(replicaCount)]
 			f.FindState(key)
-			delete(f.cache.states, key)
+			f.purgeCache()
 		}
 	})
 	b.Run("write", func(b *testing.B) {
@@ -405,5 +415,27 @@ func TestEveryForwardingPointerIsFoundAfterARestart(t *testing.T) {
 			require.NotNil(t, current.ReadForwardingPointer(makeKey(index)), index)
 		}
 		require.Nil(t, current.ReadForwardingPointer(makeKey(count)))
+	}
+}
+
+func TestCatalogOfSeveralBatchesOpensWhole(t *testing.T) {
+	const replicaCount = 3 * loadBatchBytes / 4096
+	f := newFixture()
+	for index := range replicaCount {
+		state := newState(0, 1, 2)
+		state.Summary, state.Term = make([]byte, 4096), uint64(index)
+		f.CreateState(fmt.Sprint(index), state)
+	}
+	f.env.RunBeside = func(foreground, background func()) {
+		var group sync.WaitGroup
+		group.Go(background)
+		foreground()
+		group.Wait()
+	}
+	reopened := f.reopen()
+	require.Equal(t, replicaCount, reopened.GetCounts().Active)
+	require.Equal(t, f.GetResidentBytes(), reopened.GetResidentBytes())
+	for index := range replicaCount {
+		require.EqualValues(t, index, reopened.FindState(fmt.Sprint(index)).Term)
 	}
 }

@@ -19,8 +19,8 @@ func (c *Catalog) ClaimState(key string) *Claim {
 	if found == nil || found.hash == 0 || found.hasFlag(flagPinned|flagRecovering) || c.IsClaimed(key) {
 		return nil
 	}
-	state := c.cache.states[key]
-	if delete(c.cache.states, key); state == nil {
+	state := found.state
+	if found.state = nil; state == nil {
 		state = c.decodeEntry(found)
 	}
 	claim := c.ClaimCreated(key, state)
@@ -43,8 +43,7 @@ func (c *Catalog) IsClaimed(key string) bool { return c.claims[key] != nil }
 
 // WriteClaimed stores the state of the valid claim on key.
 func (c *Catalog) WriteClaimed(key string, claim *Claim) {
-	delete(c.cache.states, key)
-	c.writeEntry(key, claim.State)
+	c.writeEntry(key, claim.State).state = nil
 }
 
 // RevokeClaim ends the claim on the replica of key, if there is one.

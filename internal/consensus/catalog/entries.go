@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // entry is the resident copy of an active replica's stored state.
@@ -17,16 +18,18 @@ type entry struct {
 	// data is the key, followed by the compact form of the state.
 	data      string
 	placement *Placement
+	// state is the decoded state while it is pinned or cached, and otherwise nil. A map would cost each message further cache misses.
+	state     *wire.ReplicaState
 	keyLength uint16
 	flags     entryFlags
 	duties    Duties
 }
 
 // entryFlags lets a sweep skip a replica without decoding its state.
-type entryFlags uint8
+type entryFlags uint16
 
 const (
-	// flagPinned says that the current state is in Catalog.pinned, and may differ from the entry.
+	// flagPinned says that state belongs to a loaded replica, and may be newer than data.
 	flagPinned entryFlags = 1 << iota
 	// flagDirty says that the pinned state has to be stored in this turn.
 	flagDirty
@@ -34,6 +37,7 @@ const (
 	flagDisplaced
 	flagMayHaveMissedRemoval
 	flagRecovering
+	flagHasTail
 	// flagMarked and flagMarkedEarlier say that the replica has a recovery mark of this boot, or of the previous one.
 	flagMarked
 	flagMarkedEarlier
@@ -108,6 +112,12 @@ func (t *entryTable) setData(key string, data []byte) *entry {
 	t.sizeBytes += len(data) - len(stored.data)
 	stored.data = string(data)
 	return stored
+}
+
+// appendEntry adds an entry out of order. The caller sorts the ranges before any lookup.
+func (t *entryTable) appendEntry(added entry) {
+	entries := &t.ranges[getRangeIndex(added.position)]
+	*entries, t.sizeBytes = append(*entries, added), t.sizeBytes+entryBytes+len(added.data)
 }
 
 func (t *entryTable) deleteEntry(key string) {

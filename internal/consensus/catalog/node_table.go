@@ -123,15 +123,21 @@ func putPaddedUvarint(target []byte, value int) {
 
 // decodeCompact returns a new state that shares only its nodes.
 func (t *nodeTable) decodeCompact(compact string) *wire.ReplicaState {
+	return t.decodeInto(&stateBlock{}, compact)
+}
+
+// stateBlock gives the messages of a state one allocation and adjacent cache lines. The decoder fills the messages that exist.
+type stateBlock struct {
+	state         wire.ReplicaState
+	record        wire.Record
+	configuration wire.Configuration
+	members       [3]*wire.Member
+}
+
+// decodeInto takes an empty block.
+func (t *nodeTable) decodeInto(block *stateBlock, compact string) *wire.ReplicaState {
 	t.scratch = append(t.scratch[:0], compact...)
 	references, length := protowire.ConsumeBytes(t.scratch)
-	// The decoder fills the messages that exist, so these share one allocation and adjacent cache lines.
-	block := &struct {
-		state         wire.ReplicaState
-		record        wire.Record
-		configuration wire.Configuration
-		members       [3]*wire.Member
-	}{}
 	block.state.Record, block.record.Configuration, block.configuration.Members = &block.record, &block.configuration, block.members[:0]
 	disk.DecodeInto(&block.state, t.scratch[length:])
 	t.attachNodes(&block.configuration, references)

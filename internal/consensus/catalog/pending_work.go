@@ -118,6 +118,9 @@ func computeFlags(state *wire.ReplicaState) (flags entryFlags) {
 	if HasPendingWork(state) {
 		flags |= flagPending
 	}
+	if state.HasTail {
+		flags |= flagHasTail
+	}
 	if MayBeDisplaced(state) {
 		flags |= flagDisplaced
 	}

@@ -60,8 +60,8 @@ func (c *Catalog) MarkRecoveredByFingerprint(fingerprint Fingerprint) bool {
 	}
 	found.flags = found.flags&^flagRecovering | flagMarked
 	c.counts.Recovering--
-	if cached := c.cache.states[found.getKey()]; cached != nil {
-		c.applyMark(found, cached)
+	if found.state != nil {
+		c.applyMark(found, found.state)
 	}
 	if c.marks.unwritten == nil {
 		c.marks.unwritten = &wire.RecoveryMarks{BootId: c.env.BootID}

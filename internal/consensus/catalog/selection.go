@@ -69,9 +69,11 @@ func (s *selectionSource) TakeKeys(limit int) (keys []string, status SourceStatu
 	return keys, SourceReady
 }
 
+// getCurrentFlags reads the state of a loaded replica only if the stored flags may be wrong. The commit index is the only
+// input of computeFlags that changes without a write, and it only clears flagMayHaveMissedRemoval.
 func (c *Catalog) getCurrentFlags(e *entry) entryFlags {
-	if e.hasFlag(flagPinned) {
-		return computeFlags(c.pinned[e.getKey()]) | flagPinned
+	if e.hasFlag(flagPinned) && e.hasFlag(flagDirty|flagMayHaveMissedRemoval) {
+		return computeFlags(e.state) | flagPinned
 	}
 	return e.flags
 }

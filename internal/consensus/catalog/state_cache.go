@@ -10,23 +10,26 @@ import (
 // stateCacheLifetime keeps the cache small, and out of an idle node's memory.
 const stateCacheLifetime = 50 * time.Millisecond
 
-// stateCache holds the states that were decoded or written just now. It lets the callers of one turn share one state for
-// each key, as they do for a loaded replica.
+// stateCache lists the entries that keep a state which was decoded or written just now. The callers of one turn therefore share one
+// state for each key, as they do for a loaded replica.
 type stateCache struct {
-	states     map[string]*wire.ReplicaState
+	cursors    []Cursor
 	purgeTimer *host.Timer
 }
 
-func newStateCache(clock *host.Clock) *stateCache {
-	c := &stateCache{}
-	c.purgeTimer = clock.NewTimer(func() { c.states = nil })
-	return c
+func (c *Catalog) cacheState(e *entry, state *wire.ReplicaState) {
+	if e.state == nil {
+		c.cache.cursors = append(c.cache.cursors, Cursor{e.position, e.getKey()})
+		c.cache.purgeTimer.RunWithin(stateCacheLifetime)
+	}
+	e.state = state
 }
 
-func (c *stateCache) addState(key string, state *wire.ReplicaState) {
-	if c.states == nil {
-		c.states = map[string]*wire.ReplicaState{}
-		c.purgeTimer.Reset(stateCacheLifetime)
+func (c *Catalog) purgeCache() {
+	for _, cursor := range c.cache.cursors {
+		if entries, index, isFound := c.entries.findIndex(cursor); isFound && !(*entries)[index].hasFlag(flagPinned) {
+			(*entries)[index].state = nil
+		}
 	}
-	c.states[key] = state
+	c.cache.cursors = nil
 }

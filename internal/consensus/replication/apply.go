@@ -64,7 +64,7 @@ func (a *applier) applyEntries() {
 			r.StateMachine().Apply(entry)
 		}
 	}
-	r.dropControlEntries()
+	r.dropControlEntries(maxOpenControlCount)
 	if a.uncheckpointedBytes >= checkpointBytes {
 		a.writeCheckpoint()
 	}

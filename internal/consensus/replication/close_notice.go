@@ -1,16 +1,30 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/network/link"
 )
 
 // A leader that closes its group sends each member one signal, which gets no answer. It carries the last commit, which no
 // later append would, so the follower applies its tail and closes too. A follower that misses it closes at followerIdleTimeout.
 // It also carries the DutyProgress, which therefore needs no log entry.
 // Most open documents are idle, so an owner that stays open for its subscribers lets its followers close in the same way.
+
+const (
+	// maxQueuedNoticeCount notices take about 30 MB.
+	maxQueuedNoticeCount       = 128 << 10
+	noticesPerStep, noticeCost = 32, 15 * time.Microsecond
+)
+
+func isNotice(kind wire.SignalKind) bool {
+	return kind == wire.SignalKind_SIGNAL_KIND_CLOSED || kind == wire.SignalKind_SIGNAL_KIND_IDLE || kind == wire.SignalKind_SIGNAL_KIND_SETTLED
+}
 
 func (s *signaler) announceClose() {
 	r := s.replica
@@ -63,13 +77,60 @@ func (s *signaler) broadcastCommit(kind wire.SignalKind) {
 	}
 }
 
-// loadIfUnapplied loads the recipient of notice if that may commit a part of its log. Otherwise it returns nil.
-func (e *Engine) loadIfUnapplied(key string, notice *wire.Signal) *Replica {
-	state := e.catalog.FindState(key)
-	if !isRecipient(state, notice) || !state.HasTail || e.catalog.IsRecovering(state) {
-		return nil
+// noticeQueue holds the notices for closed replicas with a tail. Applying one frees no memory, and nothing waits for it, so that
+// yields to requests. A step is deferred while the queue has any.
+type noticeQueue struct {
+	engine  *Engine
+	notices []queuedNotice
+}
+
+type queuedNotice struct {
+	from   *link.Peer
+	key    string
+	signal *wire.Signal
+}
+
+// addNotice takes a notice for a replica that is not loaded.
+func (q *noticeQueue) addNotice(from *link.Peer, key string, notice *wire.Signal) {
+	if !q.engine.catalog.HasTail(key) || len(q.notices) >= maxQueuedNoticeCount {
+		q.engine.applyNotice(from, key, notice)
+	} else if q.notices = append(q.notices, queuedNotice{from, key, notice}); len(q.notices) == 1 {
+		q.deferStep()
 	}
-	return e.loadReplica(key, state)
+}
+
+func (q *noticeQueue) deferStep() {
+	count := min(len(q.notices), noticesPerStep)
+	q.engine.env.Admission.Defer(admission.Background, time.Duration(count)*noticeCost, func() {
+		for _, next := range q.notices[:count] {
+			// A replica that has been loaded since has usually had a later message.
+			if q.engine.replicas[next.key] == nil {
+				q.engine.applyNotice(next.from, next.key, next.signal)
+			}
+		}
+		clear(q.notices[:count])
+		if q.notices = q.notices[count:]; len(q.notices) > 0 {
+			q.deferStep()
+		} else {
+			q.notices = nil
+		}
+	})
+}
+
+// applyNotice loads the recipient of notice only if that may commit a part of its log.
+func (e *Engine) applyNotice(from *link.Peer, key string, notice *wire.Signal) {
+	state := e.catalog.FindState(key)
+	if !isRecipient(state, notice) {
+		return
+	}
+	if sender := location.FindMember(state.Record.Configuration, notice.From); sender == nil || e.links.GetPeer(sender.Node) != from {
+		return
+	}
+	if !state.HasTail || e.catalog.IsRecovering(state) || notice.Kind == wire.SignalKind_SIGNAL_KIND_SETTLED {
+		e.adoptProgress(key, notice)
+	} else if replica := e.loadReplica(key, state); replica != nil {
+		replica.signaler.handleClose(notice)
+	}
 }
 
 func (s *signaler) handleClose(notice *wire.Signal) {

@@ -23,6 +23,7 @@ func (f fixture) receiveCloseNotice(commitTerm uint64) {
 	f.engine.HandleSignal(f.endpoints.findByID(2).peer, f.key, &wire.Signal{
 		Kind: wire.SignalKind_SIGNAL_KIND_CLOSED, GroupId: f.groupID, From: 2, To: f.ID(), Term: commitTerm, CommitTerm: commitTerm, Commit: 3,
 	})
+	f.engine.env.Clock.RunTimers()
 }
 
 func TestCloseNoticeClosesAFollowerWithoutATail(t *testing.T) {

@@ -100,8 +100,9 @@ type Engine struct {
 
 	replicas map[string]*Replica
 	// loaded holds the same replicas in a deterministic order.
-	loaded []*Replica
-	tails  *tailCache
+	loaded       []*Replica
+	tails        *tailCache
+	newFollowers newFollowers
 	// lastStorageID is 0 until allocateStorageID has drawn the first one.
 	lastStorageID storageID
 	// flushQueue holds the replicas with work for the end of the turn.
@@ -115,6 +116,7 @@ type Engine struct {
 	unloadTimer   *host.Timer
 	// unloadCursor is the number of loaded replicas that the running idle check has yet to visit.
 	unloadCursor int
+	notices      noticeQueue
 	spareQueues  map[*link.Peer]*spareQueue
 	damage       damageScan
 	quarantine   *quarantine
@@ -133,7 +135,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler, regi
 		env: env, links: links, handler: handler, registry: registry,
 		replicas: map[string]*Replica{}, spareQueues: map[*link.Peer]*spareQueue{},
 	}
-	engine.responses.disk = env.Disk
+	engine.responses.disk, engine.notices.engine = env.Disk, engine
 	engine.retransmitter.timer = env.Clock.NewTimer(engine.retransmitter.checkLeaders)
 	engine.preVoters.purgeTimer = env.Clock.NewTimer(engine.preVoters.purgeReplicas)
 	engine.lag = lagTracker{engine: engine, expiries: map[groupMember]time.Duration{}, timer: env.Clock.NewTimer(engine.lag.reviewMembers)}

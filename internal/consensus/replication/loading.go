@@ -66,7 +66,7 @@ func (e *Engine) unloadIdleReplicas() {
 	}
 	if e.unloadCursor > 0 {
 		e.unloadTimer.Reset(pause)
-	} else if len(e.loaded) > 0 {
+	} else if e.newFollowers.dropUnloaded(); len(e.loaded) > 0 {
 		e.unloadTimer.Reset(unloadInterval)
 	}
 }
@@ -90,6 +90,9 @@ func (r *Replica) isIdle(isMemoryShort bool) bool {
 // closeIdle unloads an idle replica. A leader first sends its commit index, so that every replica is
 // stored without a tail.
 func (r *Replica) closeIdle() {
+	if r.state.HasTail {
+		r.dropControlEntries(maxControlCount)
+	}
 	hasNewMark := false
 	if r.leadership != nil {
 		hasNewMark = r.recordClosedTerm()

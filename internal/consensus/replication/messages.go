@@ -20,7 +20,12 @@ type envelope interface {
 // removed, it tells the sender so and returns nil (I7).
 func (e *Engine) findRecipient(from *link.Peer, key string, message envelope) *Replica {
 	replica := e.LoadGroup(key, message.GetGroupId())
-	record := e.catalog.FindRecord(key)
+	var record *wire.Record
+	if replica != nil {
+		record = replica.Record()
+	} else {
+		record = e.catalog.FindRecord(key)
+	}
 	if configuration := record.GetConfiguration(); configuration.GetGroupId() == message.GetGroupId() &&
 		(location.IsRemoved(configuration, message.GetFrom()) || replica == nil && configuration.Deleted) {
 		// A deleted record erases replicas, which must wait for the home shard (I6). Only a
@@ -103,9 +108,12 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		return
 	}
 	if replica == nil || replica.groupID != message.GroupId || replica.ID() != message.To || replica.endpoints.findByID(message.From) == nil {
-		replica = e.findRecipient(from, key, message)
-		if replica == nil {
+		wasLoaded := replica != nil
+		if replica = e.findRecipient(from, key, message); replica == nil {
 			return
+		}
+		if !wasLoaded {
+			e.newFollowers.addReplica(replica)
 		}
 	}
 	if isForged(replica.state, from, message.From) {

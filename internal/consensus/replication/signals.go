@@ -17,14 +17,10 @@ func (e *Engine) HandleSignal(from *link.Peer, key string, signal *wire.Signal) 
 		if replica := e.findRecipient(from, key, signal); replica != nil && !isForged(replica.state, from, signal.From) {
 			replica.signaler.handleDemand(replica.endpoints.findByID(signal.From), signal)
 		}
-	case wire.SignalKind_SIGNAL_KIND_SETTLED:
-		e.adoptPeerProgress(from, key, signal)
 	default:
 		replica := e.replicas[key]
-		if replica == nil && (signal.Kind == wire.SignalKind_SIGNAL_KIND_CLOSED || signal.Kind == wire.SignalKind_SIGNAL_KIND_IDLE) {
-			if replica = e.loadIfUnapplied(key, signal); replica == nil {
-				e.adoptPeerProgress(from, key, signal)
-			}
+		if replica == nil && isNotice(signal.Kind) {
+			e.notices.addNotice(from, key, signal)
 		}
 		if replica == nil || replica.ID() != signal.To || replica.Configuration().GroupId != signal.GroupId {
 			return
@@ -32,15 +28,6 @@ func (e *Engine) HandleSignal(from *link.Peer, key string, signal *wire.Signal) 
 		if sender := replica.endpoints.findByID(signal.From); sender != nil && sender.peer == from {
 			replica.signaler.handleNotice(sender, signal)
 		}
-	}
-}
-
-func (e *Engine) adoptPeerProgress(from *link.Peer, key string, notice *wire.Signal) {
-	if notice.SettledDuties == 0 {
-		return
-	}
-	if state := e.catalog.FindState(key); state != nil && !isForged(state, from, notice.From) {
-		e.adoptProgress(key, notice)
 	}
 }
 
@@ -152,6 +139,8 @@ func (s *signaler) handleNotice(sender *endpoint, signal *wire.Signal) {
 		s.handleDenial(signal)
 	case wire.SignalKind_SIGNAL_KIND_CLOSED, wire.SignalKind_SIGNAL_KIND_IDLE:
 		s.handleClose(signal)
+	case wire.SignalKind_SIGNAL_KIND_SETTLED:
+		r.engine.adoptProgress(r.key, signal)
 	case wire.SignalKind_SIGNAL_KIND_ABSENT, wire.SignalKind_SIGNAL_KIND_QUARANTINED:
 		s.handleAbsence(sender, signal.Kind)
 		if signal.From == r.Record().OwnerId {

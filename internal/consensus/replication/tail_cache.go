@@ -10,12 +10,12 @@ import (
 	"github.com/bivane/fabric/internal/host"
 )
 
-// tailCacheLifetime keeps the cache out of an idle node's memory.
-const tailCacheLifetime = 10 * time.Second
+// tailCacheLifetime after the last addition keeps the cache out of an idle node's memory. An evicted follower gets its close notice sooner.
+const tailCacheLifetime = 2 * ownerIdleTimeout
 
 const (
 	maxTailSummaryCount = 32768
-	// maxCachedTailBytes bounds the entries that are cached within one tailCacheLifetime.
+	// maxCachedTailBytes bounds the cached entries.
 	maxCachedTailBytes = 32 << 20
 	// entryOverheadBytes approximates the memory of a decoded entry without its data.
 	entryOverheadBytes = 128
@@ -28,54 +28,78 @@ type tailSummary struct {
 }
 
 // tailCache reads the entries after the checkpoint of a replica that is not loaded. A recovery needs their
-// summary four times. Only a replica that was open at a crash has any, so a load is likely to follow.
+// summary four times. Only a replica that was open at a crash or has been evicted has any, so a load is likely to follow.
 type tailCache struct {
 	store host.Store
 	// summaries and entries are keyed by storage ID.
 	summaries  *simplelru.LRU[uint64, tailSummary]
 	entries    map[uint64][]*wire.Entry
-	addedBytes int
+	sizeBytes  int
+	clock      *host.Clock
+	addedAt    time.Duration
 	purgeTimer *host.Timer
 }
 
 func newTailCache(env *host.Environment) *tailCache {
-	c := &tailCache{store: env.Disk}
+	c := &tailCache{store: env.Disk, clock: env.Clock, entries: map[uint64][]*wire.Entry{}}
 	c.summaries, _ = simplelru.NewLRU[uint64, tailSummary](maxTailSummaryCount, nil) // The size is positive.
-	c.purgeTimer = env.Clock.NewTimer(c.purgeEntries)
-	c.purgeEntries()
+	c.purgeTimer = env.Clock.NewTimer(c.purgeIfUnused)
 	return c
 }
 
-func (c *tailCache) purgeEntries() { c.entries, c.addedBytes = map[uint64][]*wire.Entry{}, 0 }
+func (c *tailCache) purgeIfUnused() {
+	if remaining := c.addedAt + tailCacheLifetime - c.clock.Now(); remaining > 0 {
+		c.purgeTimer.Reset(remaining)
+	} else {
+		c.entries, c.sizeBytes = map[uint64][]*wire.Entry{}, 0
+	}
+}
+
+func summarizeEntries(state *wire.ReplicaState, entries []*wire.Entry) tailSummary {
+	log := openLog(nil, state, entries)
+	return tailSummary{log.Last(), listConfigurations(entries)}
+}
 
 func (c *tailCache) summarizeTail(state *wire.ReplicaState) tailSummary {
 	if !state.HasTail {
 		return tailSummary{last: getCheckpoint(state)}
 	}
+	if entries, isCached := c.entries[state.StorageId]; isCached {
+		return summarizeEntries(state, entries)
+	}
 	summary, isCached := c.summaries.Get(state.StorageId)
 	if !isCached {
 		entries := newLogStore(c.store, state).readTail(state)
-		log := openLog(nil, state, entries)
-		summary = tailSummary{log.Last(), listConfigurations(entries)}
+		summary = summarizeEntries(state, entries)
 		c.summaries.Add(state.StorageId, summary)
 		c.addEntries(state.StorageId, entries)
 	}
 	return summary
 }
 
-func (c *tailCache) addEntries(id uint64, entries []*wire.Entry) {
-	addedBytes := c.addedBytes
+func countEntryBytes(entries []*wire.Entry) (sizeBytes int) {
 	for _, entry := range entries {
-		addedBytes += entryOverheadBytes + len(entry.Data)
+		sizeBytes += entryOverheadBytes + len(entry.Data)
 	}
-	if addedBytes <= maxCachedTailBytes {
-		c.entries[id], c.addedBytes = entries, addedBytes
-		c.purgeTimer.RunWithin(tailCacheLifetime)
+	return sizeBytes
+}
+
+// addEntries reports whether entries fit.
+func (c *tailCache) addEntries(id uint64, entries []*wire.Entry) bool {
+	sizeBytes := c.sizeBytes + countEntryBytes(entries) - countEntryBytes(c.entries[id])
+	if sizeBytes > maxCachedTailBytes {
+		return false
 	}
+	c.entries[id], c.sizeBytes, c.addedAt = entries, sizeBytes, c.clock.Now()
+	c.purgeTimer.RunWithin(tailCacheLifetime)
+	return true
 }
 
 // takeEntries returns the tail for a load, and forgets it because the loaded replica will change it.
 func (c *tailCache) takeEntries(state *wire.ReplicaState) []*wire.Entry {
+	if !state.HasTail {
+		return nil
+	}
 	entries, isCached := c.entries[state.StorageId]
 	c.forgetTail(state)
 	if !isCached {
@@ -85,6 +109,7 @@ func (c *tailCache) takeEntries(state *wire.ReplicaState) []*wire.Entry {
 }
 
 func (c *tailCache) forgetTail(state *wire.ReplicaState) {
+	c.sizeBytes -= countEntryBytes(c.entries[state.StorageId])
 	delete(c.entries, state.StorageId)
 	c.summaries.Remove(state.StorageId)
 }

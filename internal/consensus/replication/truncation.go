@@ -16,6 +16,8 @@ import (
 const (
 	// Above maxControlCount, all but the last keptControlCount are dropped.
 	keptControlCount, maxControlCount = 2, 4
+	// Dropping them reads the store, so it waits for the close unless there are more than maxOpenControlCount.
+	maxOpenControlCount = 2 * maxControlCount
 	// A leader keeps those of a whole move for a member that may lack them, which would otherwise need a transfer.
 	moveControlCount = 5
 )
@@ -70,10 +72,10 @@ func (r *Replica) truncateRaftLog(index uint64) bool {
 	return index <= r.log.Truncated().Index || r.log.TruncatePrefix(index)
 }
 
-// dropControlEntries deletes the old control entries, except while a new member may need them.
-func (r *Replica) dropControlEntries() {
+// dropControlEntries deletes the old control entries if there are more than maxCount, except while a new member may need them.
+func (r *Replica) dropControlEntries(maxCount int) {
 	state := r.state
-	if len(state.ControlIndexes) <= maxControlCount || len(r.exports) > 0 || location.IsMoving(r.Configuration()) {
+	if len(state.ControlIndexes) <= maxCount || len(r.exports) > 0 || location.IsMoving(r.Configuration()) {
 		return
 	}
 	dropped := state.ControlIndexes[:len(state.ControlIndexes)-keptControlCount]

@@ -37,7 +37,6 @@ const (
 // order of the home shards, so a large backlog is published in full batches. A pass pauses at the bounds on its attempts.
 type backlog struct {
 	scheduler *Scheduler
-	links     *link.Manager
 	timer     *host.Timer
 	phase     passPhase
 	cursor    catalog.Cursor
@@ -68,8 +67,8 @@ type total struct {
 // toSeconds returns a positive time for catalog.Duties.
 func toSeconds(clockTime time.Duration) int32 { return int32(max(0, clockTime)/time.Second) + 1 }
 
-func (b *backlog) start(scheduler *Scheduler, links *link.Manager) {
-	b.scheduler, b.links, b.timer = scheduler, links, scheduler.env.Clock.NewTimer(b.startPass)
+func (b *backlog) start(scheduler *Scheduler) {
+	b.scheduler, b.timer = scheduler, scheduler.env.Clock.NewTimer(b.startPass)
 	scheduler.engine.Catalog().OnWrite = func(key string, state *wire.ReplicaState) {
 		if !b.needsPass && b.selectEnabled(scheduler.engine.Catalog().GetOpenDuties(key, state)) != 0 {
 			b.requestPass()
@@ -122,7 +121,7 @@ func (b *backlog) runStep() {
 	var dueKeys []string
 	isComplete := b.scheduler.engine.Catalog().ScanDuties(&b.cursor, uint8(b.scheduler.enabledMask),
 		func(key string, duties *catalog.Duties, owner *link.Peer, isLoaded bool) bool {
-			if b.needsPass = true; b.visitReplica(key, duties, owner, isLoaded) {
+			if b.needsPass = true; b.visitReplica(duties, owner, isLoaded) {
 				dueKeys = append(dueKeys, key)
 			}
 			return len(dueKeys) < stepSize
@@ -143,15 +142,12 @@ func (b *backlog) runStep() {
 }
 
 // visitReplica reports whether an attempt is due.
-func (b *backlog) visitReplica(key string, duties *catalog.Duties, owner *link.Peer, isLoaded bool) bool {
-	now, isOwned := toSeconds(b.scheduler.env.Clock.Now()), false
-	if isLoaded {
-		replica := b.scheduler.engine.Find(key)
-		owner, isOwned = b.links.GetPeer(location.Owner(replica.Record())), replica.IsLeader()
-	}
+func (b *backlog) visitReplica(duties *catalog.Duties, owner *link.Peer, isLoaded bool) bool {
+	now := toSeconds(b.scheduler.env.Clock.Now())
 	isLastOwner := owner != nil && owner.IsSelf()
 	hasOtherOwner := owner != nil && !isLastOwner && owner.IsAvailable()
-	isInUse := isOwned || isLoaded && hasOtherOwner
+	// A loaded replica whose stored owner is itself either leads, or follows a later owner, or is about to be unloaded.
+	isInUse := isLoaded && (isLastOwner || hasOtherOwner)
 	if duties.PendingSince == 0 || isInUse {
 		duties.PendingSince = now
 	}

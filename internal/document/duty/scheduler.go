@@ -14,7 +14,6 @@ import (
 	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/network/link"
 )
 
 // Worker does one duty.
@@ -82,10 +81,10 @@ type Scheduler struct {
 }
 
 // NewScheduler returns a scheduler without workers.
-func NewScheduler(env *host.Environment, links *link.Manager, engine *replication.Engine, isDiskLow func() bool) *Scheduler {
+func NewScheduler(env *host.Environment, engine *replication.Engine, isDiskLow func() bool) *Scheduler {
 	s := &Scheduler{env: env, engine: engine, isDiskLow: isDiskLow, owned: map[*replication.Replica]*ownedDocument{}}
 	s.archiveIDs = maps.Clone(env.ArchiveIDs)
-	s.backlog.start(s, links)
+	s.backlog.start(s)
 	return s
 }
 

@@ -186,7 +186,7 @@ func New(env *host.Environment, config Config) *Fabric {
 		Directory: f.directory, ReplicaCount: config.ReplicaCount, ShardIndexes: config.InitialShards,
 		StartsUnfinalized: config.StartsUnfinalized,
 	}
-	f.duties = duty.NewScheduler(env, f.links, f.engine, func() bool { return f.isDiskLow })
+	f.duties = duty.NewScheduler(env, f.engine, func() bool { return f.isDiskLow })
 	forListing := listing.Dependencies{
 		Env: env, Links: f.links, Router: f.router, Directory: f.directory, ShardIndexes: config.InitialShards, CheckShard: f.maintenance.CheckListing,
 	}

@@ -27,7 +27,7 @@ func (r *Router) HandleHealthChange(peer *link.Peer) {
 		r.unblockRoutes(peer)
 		return
 	}
-	r.local.routeBlockedAppends()
+	r.local.routeBlockedRequests()
 	for _, active := range r.listRoutesThrough(peer) {
 		if active.target == peer {
 			active.handleOverdueTarget()

@@ -74,7 +74,7 @@ type Router struct {
 	engine       *replication.Engine
 	handler      Handler
 	cache        *cache
-	local        *localAppends
+	local        *localRequests
 	shardRecords *shardRecords
 	// earlyReads holds the first copy of each recent early read.
 	earlyReads map[uint64]*arrival
@@ -109,7 +109,7 @@ func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay
 	}
 	r.admitted, r.sweepTimer = map[*arrival]struct{}{}, env.Clock.NewTimer(r.releaseExpiredArrivals)
 	r.Windows = TenantWindows{clock: env.Clock, windows: map[windowKey]*TenantWindow{}}
-	r.local, r.shardRecords = newLocalAppends(r), loadShardRecords(r)
+	r.local, r.shardRecords = newLocalRequests(r), loadShardRecords(r)
 	return r
 }
 

@@ -4,53 +4,83 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/serving/timing"
 )
 
-// localAppends serves the appends to documents that this node owns, which most edits are. They
+// localRequests serves the appends and reads of documents that this node owns or has closed as their owner, which most edits and opens are. They
 // need no route, call or timer of their own. One that the owner redirects continues on a route.
-type localAppends struct {
+type localRequests struct {
 	router *Router
-	// first and last are the ends of the list of unanswered appends, in order of arrival.
-	first, last *localAppend
-	// answered holds the appends whose callbacks replyTimer runs, outside of the owner's code.
-	answered                []*localAppend
+	// first and last are the ends of the list of unanswered requests, in order of arrival.
+	first, last *localRequest
+	// answered holds the requests whose callbacks replyTimer runs, outside of the owner's code.
+	answered                []*localRequest
 	replyTimer, expiryTimer *host.Timer
 }
 
-// minExpiryInterval separates the scans for expired appends.
+// minExpiryInterval separates the scans for expired requests.
 const minExpiryInterval = 10 * time.Millisecond
 
-type localAppend struct {
+type localRequest struct {
 	pendingRequest
 	key      string
-	next     *localAppend
+	next     *localRequest
 	response *wire.Response
 	service  timing.Service
 	hasEnded bool
 }
 
-func newLocalAppends(router *Router) *localAppends {
-	l := &localAppends{router: router}
+func newLocalRequests(router *Router) *localRequests {
+	l := &localRequests{router: router}
 	l.replyTimer = router.env.Clock.NewTimer(l.deliverResponses)
-	l.expiryTimer = router.env.Clock.NewTimer(l.expireAppends)
+	l.expiryTimer = router.env.Clock.NewTimer(l.expireRequests)
 	return l
 }
 
-// serveIfOwned passes pending to this node's replica of key if it qualifies, and reports whether it did.
-func (l *localAppends) serveIfOwned(key string, pending *pendingRequest) bool {
+// findOwner returns this node's replica of key if that may serve request without a route, or nil.
+func (l *localRequests) findOwner(key string, request *wire.Request) *replication.Replica {
 	router := l.router
-	if pending.request.GetAppend() == nil || pending.deadline <= router.env.Clock.Now() {
-		return false
+	if request.GetAppend() == nil && (request.GetRead() == nil || request.GetRead().Subscribe.GetSuspectedSite() != "") {
+		return nil
 	}
 	replica, active := router.engine.Find(key), router.routes[key]
+	if replica == nil || request.GetRead() != nil {
+		if active != nil || l.hasNewerRoute(key, request) {
+			return nil
+		}
+		replica = router.engine.FindOrResume(key)
+	}
 	if replica == nil || !replica.IsOwner() || !replica.IsInService() || active != nil && active.target != router.links.Self() ||
 		len(router.blockingVoters) > 0 && router.isQuorumOverdue(replica) {
+		return nil
+	}
+	return replica
+}
+
+// hasNewerRoute reports whether a route might lead elsewhere than the record of this node's replica does.
+func (l *localRequests) hasNewerRoute(key string, request *wire.Request) bool {
+	record := l.router.omitUnregistered(l.router.engine.Catalog().FindState(key).GetRecord())
+	epoch, _ := parseToken(request.RouteToken)
+	return record == nil || epoch > record.Epoch || location.IsNewer(l.router.cache.findRoute(key), record)
+}
+
+// serveIfOwned passes pending to this node's replica of key if it qualifies, and reports whether it did.
+func (l *localRequests) serveIfOwned(key string, pending *pendingRequest) bool {
+	router := l.router
+	if pending.deadline <= router.env.Clock.Now() {
 		return false
 	}
-	added := &localAppend{pendingRequest: *pending, key: key, service: timing.StartService(router.env)}
+	replica := l.findOwner(key, pending.request)
+	if replica == nil {
+		return false
+	}
+	if pending.request.GetRead().GetSubscribe().GetEditorCount() > 0 {
+		router.links.DialSuccessor(replica.Record())
+	}
+	added := &localRequest{pendingRequest: *pending, key: key, service: timing.StartService(router.env)}
 	if l.first == nil {
 		l.first = added
 	} else {
@@ -67,16 +97,16 @@ func (l *localAppends) serveIfOwned(key string, pending *pendingRequest) bool {
 	return true
 }
 
-// routeBlockedAppends moves the appends that wait for an overdue quorum to routes, which check for a partition.
-func (l *localAppends) routeBlockedAppends() {
-	var blocked []*localAppend
+// routeBlockedRequests moves the requests that wait for an overdue quorum to routes, which check for a partition.
+func (l *localRequests) routeBlockedRequests() {
+	var blocked []*localRequest
 	for waiting := l.first; waiting != nil; waiting = waiting.next {
 		if replica := l.router.engine.Find(waiting.key); !waiting.hasEnded && replica != nil && l.router.isQuorumOverdue(replica) {
 			blocked = append(blocked, waiting)
 		}
 	}
 	for _, moved := range blocked {
-		l.removeAppend(moved)
+		l.removeRequest(moved)
 		moved.abandonAttempt()
 		l.router.routeRequest(moved.key, &moved.pendingRequest)
 	}
@@ -87,16 +117,16 @@ func (r *Router) isQuorumOverdue(replica *replication.Replica) bool {
 	return neededCount > 0
 }
 
-func (l *localAppends) removeAppend(ended *localAppend) {
+func (l *localRequests) removeRequest(ended *localRequest) {
 	for ended.hasEnded = true; l.first != nil && l.first.hasEnded; {
 		removed := l.first
 		l.first, removed.next = removed.next, nil
 	}
 }
 
-func (l *localAppends) handleResponse(ended *localAppend, response *wire.Response) {
+func (l *localRequests) handleResponse(ended *localRequest, response *wire.Response) {
 	if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_REDIRECT {
-		l.removeAppend(ended)
+		l.removeRequest(ended)
 		ended.recordFailure(response)
 		ended.redirectCount++
 		l.router.statistics.Redirects++
@@ -105,17 +135,17 @@ func (l *localAppends) handleResponse(ended *localAppend, response *wire.Respons
 	}
 	if response.Error.GetIsDiskFull() {
 		// The route repeats it, while the document gets an owner or replicas with space.
-		l.removeAppend(ended)
+		l.removeRequest(ended)
 		ended.recordFailure(response)
 		l.router.routeRequest(ended.key, &ended.pendingRequest)
 		return
 	}
 	l.router.statistics.RequestsByForwards[0]++
-	l.answerAppend(ended, response)
+	l.answerRequest(ended, response)
 }
 
-func (l *localAppends) answerAppend(ended *localAppend, response *wire.Response) {
-	l.removeAppend(ended)
+func (l *localRequests) answerRequest(ended *localRequest, response *wire.Response) {
+	l.removeRequest(ended)
 	if env := l.router.env; timing.IsNeeded(response, env.Clock.Now()-ended.submittedAt) {
 		timing.Extend(response).AddService(env, ended.service, ended.submittedAt)
 	}
@@ -123,22 +153,22 @@ func (l *localAppends) answerAppend(ended *localAppend, response *wire.Response)
 	l.replyTimer.RunWithin(0)
 }
 
-func (l *localAppends) deliverResponses() {
+func (l *localRequests) deliverResponses() {
 	// A callback may add to answered.
 	for index := 0; index < len(l.answered); index++ {
 		answered := l.answered[index]
 		l.router.statistics.PendingRequests--
 		answered.done(answered.response, l.router.links.Self())
-		// The append stays in the list while an earlier one is unanswered.
+		// The request stays in the list while an earlier one is unanswered.
 		answered.pendingRequest, answered.response = pendingRequest{}, nil
 	}
 	clear(l.answered)
 	l.answered = l.answered[:0]
 }
 
-func (l *localAppends) expireAppends() {
+func (l *localRequests) expireRequests() {
 	now := l.router.env.Clock.Now()
-	var expired []*localAppend
+	var expired []*localRequest
 	for waiting := l.first; waiting != nil; waiting = waiting.next {
 		switch {
 		case waiting.hasEnded:
@@ -150,6 +180,6 @@ func (l *localAppends) expireAppends() {
 	}
 	for _, ended := range expired {
 		l.router.statistics.Timeouts++
-		l.answerAppend(ended, &wire.Response{Error: newTimeoutError()})
+		l.answerRequest(ended, &wire.Response{Error: newTimeoutError()})
 	}
 }

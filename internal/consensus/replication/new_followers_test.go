@@ -1,0 +1,50 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bivane/fabric/internal/format/wire"
+)
+
+// newEvictedFixture returns a follower of replica 2 that a first edit has loaded, and that later loads have evicted before its sync.
+func newEvictedFixture(t *testing.T) fixture {
+	f := newFixture(t)
+	f.closeIdle()
+	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{
+		From: 2, Term: 2, LogTerm: 1, Index: 1, Commit: 2, Entries: []*wire.Entry{{Term: 2, Index: 2}, {Term: 2, Index: 3, Data: []byte("edit")}},
+	})
+	require.NotNil(t, f.engine.Find(f.key))
+	f.loadOtherFollowers()
+	require.Nil(t, f.engine.Find(f.key))
+	require.EqualValues(t, 3, f.syncDisk()[0].Index)
+	return f
+}
+
+func (f fixture) loadOtherFollowers() {
+	for range maxNewFollowerCount {
+		f.engine.newFollowers.addReplica(&Replica{state: &wire.ReplicaState{}, key: f.key, isUnloaded: true})
+	}
+}
+
+func TestEvictedFollowerAppliesItsTailAtTheCloseNotice(t *testing.T) {
+	f := newEvictedFixture(t)
+	f.receiveCloseNotice(2)
+	state := f.engine.catalog.FindState(f.key)
+	require.False(t, state.HasTail)
+	require.EqualValues(t, 3, state.CheckpointIndex)
+	require.EqualValues(t, 2, state.Record.OwnerId)
+	require.Zero(t, f.engine.tails.sizeBytes)
+}
+
+func TestFollowerOfASecondEditStaysLoaded(t *testing.T) {
+	f := newEvictedFixture(t)
+	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{
+		From: 2, Term: 2, LogTerm: 2, Index: 3, Commit: 2, Entries: []*wire.Entry{{Term: 2, Index: 4, Data: []byte("edit")}},
+	})
+	require.EqualValues(t, 4, f.syncDisk()[0].Index)
+	f.loadOtherFollowers()
+	require.Len(t, f.engine.Find(f.key).log.Unapplied(), 2)
+}
