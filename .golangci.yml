@@ -17,7 +17,7 @@ linters:
             - "**/internal/archive/*.go"
             - "**/internal/{host,operations,operations/maintenance,node/fabric}/*.go"
             - "**/internal/format/{disk,location}/*.go"
-            - "**/internal/network/{clusterstate,coordinate,link,membership,overlay,reachability}/*.go"
+            - "**/internal/network/{clusterstate,coordinate,link,membership,overlay,reachability,revocation,signing}/*.go"
             - "**/internal/serving/{cache,routing,service,session,standby}/*.go"
             - "!**/internal/document/test/**"
             - "!$test"

@@ -35,4 +35,6 @@ tenant of the admin's token, and a tenant may hold as many entries as remain fre
 No operator signs a revocation, because a backend has only a bearer token, and forwarding that as proof would give it to every node. A stolen node can therefore revoke users. It cannot date
 an entry more than 10 minutes ahead, so that ends soon after its lockout.
 
-`iat` counts seconds, so a token that is issued in the second of the revocation is refused. The answer waits for the next second. Without that, "revoke, then issue a token with fewer permissions" failed most of the time.
+`iat` counts seconds, so a token that is issued in the second of the revocation is refused. The answer waits for the next second. Sessions
+ended at once in the first version. The TypeScript test of a user who still gets tokens showed the flaw: the library asked for a new one within the same second, which was refused too, and that ended the session for good.
+Sessions now end in the next second as well. A delay in each library was the alternative, but it would not cover Hocuspocus providers.

@@ -121,6 +121,7 @@ func (n *injector) planRemovals(targets []*world.Node) (planned []*removal) {
 
 // runRemoval runs `bivane node remove` or `bivane site remove` at operator.
 func (n *injector) runRemoval(planned *removal, operator *world.Node, mode operations.RemovalMode) {
+	operator = n.preferMember(operator)
 	n.tracef("FAULT %s removes %v as %s", operator, summary{planned.target}, mode)
 	for _, node := range n.Nodes() {
 		if operations.MatchesTarget(planned.target, node.Self.Site, node.Self.Name) {
@@ -215,10 +216,21 @@ func (c *cluster) addReplacements(leaving []*world.Node) {
 	}
 }
 
+// preferMember replaces a node that has no cluster, and so refuses a removal, as an operator would.
+func (c *cluster) preferMember(operator *world.Node) *world.Node {
+	isMember := func(node *world.Node) bool {
+		return node.IsRunning() && !c.machines[node.Index].isRemoved && getFabric(node).Membership().ClusterID() != 0
+	}
+	if members := c.listNodes(isMember); len(members) > 0 && operator.IsRunning() && getFabric(operator).Membership().ClusterID() == 0 {
+		return members[0]
+	}
+	return operator
+}
+
 // declareLost records the removal of each of lost at a random running node.
 func (c *cluster) declareLost(lost ...*world.Node) {
 	for _, node := range lost {
-		operator := drawOne(c, c.listNodes((*world.Node).IsRunning)...)
+		operator := c.preferMember(drawOne(c, c.listNodes((*world.Node).IsRunning)...))
 		c.monitor.NoteDeclaredLost(node, operator)
 		operator.Do(func() { getFabric(operator).Membership().DeclareLost(node.Self.Site, node.Self.Name, nil) })
 	}

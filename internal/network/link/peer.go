@@ -22,6 +22,9 @@ type Peer struct {
 	// refusal is why the last connection was refused, by either end, at refusedAt. A later failure of a dial clears it.
 	refusal   error
 	refusedAt time.Duration
+	// stateRefusal is why the guard last refused the peer's cluster state, at stateRefusedAt.
+	stateRefusal   error
+	stateRefusedAt time.Duration
 
 	connections connectionSet
 	dialler     peerDialler

@@ -120,6 +120,7 @@ func (c *connection) receiveFrame(frame *wire.Frame) {
 	}
 	if err := cmp.Or(c.state.lazyStream.HandleUpdate(frame.LazyUpdate), c.state.revocationStream.HandleUpdate(frame.RevocationUpdate),
 		c.state.stream.HandleUpdate(frame.ClusterUpdate)); err != nil {
+		c.peer.stateRefusal, c.peer.stateRefusedAt = err, c.manager.env.Clock.Now()
 		c.refuseConnection(err)
 		return
 	}

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/signing"
 )
+
+// stateRefusalDuration is how long the hellos of a peer are refused after its cluster state was. Each accepted one would end both nodes' backoff.
+const stateRefusalDuration = 5 * time.Second
 
 // peerValidator decides which nodes may have a connection to this one. bootTracker then decides which of their processes.
 type peerValidator struct {
@@ -52,6 +56,9 @@ func (v *peerValidator) checkHello(c *connection, hello *wire.Hello) error {
 	}
 	if err := cmp.Or(v.checkSite(hello.Node), v.checkCertificate(c)); err != nil {
 		return err
+	}
+	if p := m.peersByName[name]; p != nil && m.env.Clock.Now() < p.stateRefusedAt+stateRefusalDuration && p.stateRefusal != nil {
+		return p.stateRefusal
 	}
 	if hello.DomainPredatesUpgrade {
 		m.joiner.HandleUpgradedDomain(hello.Node)

@@ -62,6 +62,12 @@ func (p *descriptorPublisher) chooseVersion(minVersion uint64) uint64 {
 	return max(minVersion, uint64(max(1, p.env.Clock.WallTime().Unix())))
 }
 
+// getMaxVersion bounds the descriptors that the node merges. It is far above the versions of any clock, and it rises, so a
+// node can always refute one that a stolen node has forged.
+func (p *descriptorPublisher) getMaxVersion() uint64 {
+	return 1<<40 + uint64(max(0, p.env.Clock.WallTime().UnixMilli()))
+}
+
 func (p *descriptorPublisher) buildDescriptor(draining, full bool, minVersion uint64) *wire.NodeDescriptor {
 	return &wire.NodeDescriptor{
 		Name: p.env.Self.Name, Address: p.env.Self.Address, ClientUrl: p.overlay.config.ClientURL, AdminUrl: p.overlay.config.AdminURL,

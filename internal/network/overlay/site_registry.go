@@ -103,6 +103,7 @@ func (r *siteRegistry) mergeDescriptors(site *Site, descriptors []*wire.NodeDesc
 	for _, descriptor := range descriptors {
 		known := site.FindNode(descriptor.Name)
 		switch {
+		case descriptor.Version > r.overlay.publisher.getMaxVersion():
 		case known != nil && known == r.overlay.self:
 			r.overlay.publisher.refuteDescriptor(descriptor)
 		case descriptor.Name == r.env.Self.Name && site != r.overlay.local:

@@ -25,6 +25,9 @@ const (
 	expiryStep = 10 * time.Minute
 	// maxClockLead bounds how long after its own lockout a stolen node can make others refuse a subject.
 	maxClockLead = 10 * time.Minute
+	// answerDelay follows the start of a revocation's second. A token that is issued after the answer then has a later "iat", and
+	// this node has ended the subject's sessions.
+	answerDelay = 1200 * time.Millisecond
 	// copyCount sites are asked to store a new revocation, and the first answer is enough.
 	copyCount   = 3
 	copyTimeout = 3 * time.Second
@@ -140,8 +143,7 @@ func (r *Registry) Revoke(request *wire.Revoke, prefix string, tenant uint32, do
 	}
 	r.env.Logger.Info("administrative action", "action", "revoke-tokens", "subject", request.Requester, "target", request.Subject, "prefix", prefix)
 	r.table.MergeEntries(entry)
-	// "iat" counts whole seconds. A token that is issued after the answer must have a later one.
-	answerAt := time.Unix(int64(entry.Version)+1, 0)
+	answerAt := time.Unix(int64(entry.Version), 0).Add(answerDelay)
 	r.table.RunWhenDurable(func() {
 		r.storeCopy(entry, func(failure *wire.Error) {
 			r.env.Clock.AfterFunc(max(0, answerAt.Sub(r.getTime())), func() { done(failure) })

@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -20,7 +21,7 @@ func (e *MissingError) Error() string {
 func (g *Guard) AddApprovals(entries []*wire.ClusterEntry) (release func(), err error) {
 	for index, entry := range entries {
 		// An endorsement has thousands of boots, which no node verifies. The first entry shows whether the key is right.
-		if kind, _ := findWriter(entry.Key); (index == 0 || kind != namedNodeAfterFirst) && !g.IsSignedByOperator(entry) {
+		if kind, _ := findWriter(entry.Key); (index == 0 || kind != namedNodeAfterJoin) && !g.IsSignedByOperator(entry) {
 			return nil, fmt.Errorf("no authority in the ca_file of node %q has made the command's signature", g.env.Self.Name)
 		}
 	}
@@ -51,9 +52,13 @@ func (g *Guard) Approve(entries ...*wire.ClusterEntry) (signed []*wire.ClusterEn
 	return signed, nil
 }
 
-// ApproveOrder is Approve for one entry. Before the finalization, when no node would check a signature, it returns nil.
+// ApproveOrder is Approve for one entry. It returns nil in a cluster that is not finalized, where no node would check a signature.
 func (g *Guard) ApproveOrder(entry *wire.ClusterEntry) (*wire.ClusterEntry, error) {
-	if !g.env.ClusterVersion.IsFinalized() {
+	if g.getClusterID() == 0 {
+		return nil, errors.New("this node belongs to no cluster yet: repeat the command, or run it at another node")
+	}
+	// A node that lacks the proposal is still joining, and does not know the cluster's version.
+	if !g.env.ClusterVersion.IsFinalized() && g.state.GetEntry(FormatProposalKey(g.getClusterID())) != nil {
 		return nil, nil
 	}
 	signed, err := g.Approve(entry)

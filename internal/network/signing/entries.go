@@ -41,9 +41,9 @@ const (
 	operator
 	// namedNode is the node whose name follows the prefix.
 	namedNode
-	// namedNodeAfterFirst is namedNode for the kinds of which every node has an entry. The first content of a key is not
-	// checked, because a cluster of N nodes would otherwise verify N × N signatures when it forms.
-	namedNodeAfterFirst
+	// namedNodeAfterJoin is namedNode for the kinds of which every node has an entry. Forming a cluster of N nodes would otherwise
+	// send and verify N × N signatures. So version 1 needs none unless it replaces an entry, and a node does not check the state that it joins with.
+	namedNodeAfterJoin
 	// namedSiteAfterFirst lets only the nodes of the site whose name follows the prefix change the value.
 	namedSiteAfterFirst
 	// anyNodeAfterOrder lets any node report on a revival that an operator has ordered.
@@ -55,7 +55,7 @@ var writersByPrefix = []struct {
 	prefix string
 	writer writer
 }{
-	{"boot/", namedNodeAfterFirst}, {"tokens/", namedNodeAfterFirst}, {"domain/", namedSiteAfterFirst},
+	{"boot/", namedNodeAfterJoin}, {"tokens/", namedNodeAfterJoin}, {"domain/", namedSiteAfterFirst},
 	{"drain/", namedNode}, {"replicas/", namedNode}, {"archiver/", namedNode}, {"reregistered/", namedNode},
 	{"revival/", anyNodeAfterOrder}, {"revived-record/", anyNodeAfterOrder},
 	{RemovalPrefix, operator}, {DrainOrderPrefix, operator}, {RevocationPrefix, operator}, {RevivalOrderPrefix, operator}, {VersionPrefix, operator},

@@ -34,11 +34,10 @@ func (g *Guard) SignEntry(entry *wire.ClusterEntry) *wire.ClusterEntry {
 	self := g.env.Self
 	switch kind, name := findWriter(entry.Key); {
 	case entry.Signature != nil:
-	case kind == namedNodeAfterFirst && name != self.Name:
+	case kind == namedNodeAfterJoin && name != self.Name:
 		// It comes from the hello of release 0.3.0.
-	case entry.Key == "tokens/"+self.Name && entry.Version == 1:
-		// It can only be a first content, so its signature would cost each node 500 bytes and never be checked.
-	case (kind == namedNode || kind == namedNodeAfterFirst) && name == self.Name, kind == namedSiteAfterFirst && name == self.Site:
+	case kind == namedNodeAfterJoin && entry.Version == 1:
+	case (kind == namedNode || kind == namedNodeAfterJoin) && name == self.Name, kind == namedSiteAfterFirst && name == self.Site:
 		return SignEntry(0, entry, g.env.Signer.SignAsNode)
 	case (kind == namedNode || kind == operator) && g.getClusterID() != 0:
 		if signed := SignEntry(g.getClusterID(), entry, g.env.Signer.SignAsOperator); signed != nil {
@@ -48,10 +47,15 @@ func (g *Guard) SignEntry(entry *wire.ClusterEntry) *wire.ClusterEntry {
 	return entry
 }
 
+// SignFirstBoot is SignEntry for the first boot of a disk that joins an existing cluster, in which it may replace that of an earlier disk.
+func (g *Guard) SignFirstBoot(entry *wire.ClusterEntry) *wire.ClusterEntry {
+	return SignEntry(0, entry, g.env.Signer.SignAsNode)
+}
+
 // AdmitEntries implements clusterstate.Guard.
 //
 // A node that ignored a removal, and still handled its sender's messages, could undo what the removal fences. So an entry without its
-// signature is an error, which ends the connection. Only the kinds whose first content is not checked are ignored instead,
+// signature is an error, which ends the connection. Only the kinds that a joining node does not check are ignored instead,
 // because an honest node may have received a forged one.
 func (g *Guard) AdmitEntries(entries []*wire.ClusterEntry) ([]*wire.ClusterEntry, error) {
 	clusterID := g.getClusterID()
@@ -65,7 +69,7 @@ func (g *Guard) AdmitEntries(entries []*wire.ClusterEntry) ([]*wire.ClusterEntry
 			return nil, fmt.Errorf("the entry %.100q of the cluster state is malformed", entry.Key)
 		case !isEnforced || g.isAuthorized(entry, entries):
 			admitted = append(admitted, entry)
-		case kind == namedNodeAfterFirst || kind == namedSiteAfterFirst:
+		case kind == namedNodeAfterJoin || kind == namedSiteAfterFirst:
 			g.warnOfEntry(entry)
 		default:
 			return nil, fmt.Errorf("node %q cannot verify the entry %.100q of the cluster state: if an operator has caused it, "+
@@ -86,6 +90,7 @@ func (g *Guard) warnOfEntry(entry *wire.ClusterEntry) {
 func (g *Guard) isAuthorized(entry *wire.ClusterEntry, batch []*wire.ClusterEntry) bool {
 	kind, name := findWriter(entry.Key)
 	known, clusterID := g.state.GetEntry(entry.Key), g.getClusterID()
+	isJoining := g.state.GetEntry(FormatProposalKey(clusterID)) == nil
 	switch {
 	case kind == anyNode:
 		return true
@@ -94,11 +99,13 @@ func (g *Guard) isAuthorized(entry *wire.ClusterEntry, batch []*wire.ClusterEntr
 		return slices.ContainsFunc(append(slices.Clip(batch), g.state.GetEntry(RevivalOrderPrefix+name)), func(order *wire.ClusterEntry) bool {
 			return order.GetKey() == RevivalOrderPrefix+name && order.Version >= entry.Version
 		})
-	case kind == namedNodeAfterFirst && (known == nil || clusterstate.CompareEntries(entry, known) == 0):
+	case kind == namedNodeAfterJoin && known == nil && (isJoining || entry.Version == 1):
 		return true
+	case kind == namedNodeAfterJoin && clusterstate.CompareEntries(entry, known) == 0:
+		return true // An endorsement changes no content.
 	case kind == namedSiteAfterFirst && (known.GetVersion() == 0 || string(known.Value) == string(entry.Value)):
 		return true
-	case entry.Key == FormatVersionKey(clusterID) && known == nil && g.state.GetEntry(FormatProposalKey(clusterID)) == nil:
+	case entry.Key == FormatVersionKey(clusterID) && known == nil && isJoining:
 		// A new cluster is finalized from the start, without an operator. Its version arrives with its proposal.
 		return true
 	case kind == operator && entry.Key == VersionPrefix+name && entry.Key != FormatVersionKey(clusterID):

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/golang/snappy"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/disk"
@@ -28,6 +29,7 @@ func TestForgedEntryReachesNoOtherNode(t *testing.T) {
 		"revocation":       {Key: signing.RevocationPrefix + "site1-0", Version: 1},
 		"drain":            operations.NewOldestDrainEntry("site1-0"),
 		"boot":             {Key: "boot/site1-0", Version: math.MaxUint64, Value: []byte("12345678site1\x00nowhere")},
+		"future node":      {Key: "boot/ghost", Version: 2, Value: []byte("12345678site1\x00nowhere")},
 		"failure domain":   {Key: "domain/site1", Version: 99, Value: []byte("other")},
 		"replicas":         {Key: "replicas/site1-0", Version: 1, Value: []byte("5 site1")},
 		"revival":          {Key: "revival/" + shardKey, Version: 7},
@@ -52,6 +54,50 @@ func TestForgedEntryReachesNoOtherNode(t *testing.T) {
 	}
 }
 
+func TestNodeRefutesAForgedDescriptorOfAnyVersion(t *testing.T) {
+	c := startCluster(t, fabric.Config{})
+	ring := getFabric(c.witness).Overlay()
+	isDraining := func() bool { return ring.PeekSite("site1").Nodes()[0].Draining }
+	for version, isMerged := range map[uint64]bool{math.MaxUint64: false, 1<<40 + uint64(c.witness.Environment().Clock.WallTime().UnixMilli()): true} {
+		list := &wire.NodeList{Nodes: []*wire.NodeDescriptor{{Name: "site1-0", Address: c.victim.Self.Address, Draining: true, Version: version}}}
+		report := &wire.SiteReport{Name: "site1", FailureDomain: c.victim.Self.FailureDomain, NodeList: snappy.Encode(nil, disk.Encode(list))}
+		c.witness.Do(func() {
+			ring.HandlePiggyback(getFabric(c.witness).Links().GetPeer(c.thief.Self), &wire.Piggyback{Sites: []*wire.SiteReport{report}})
+			require.Equal(t, isMerged, isDraining())
+		})
+		c.RunFor(time.Millisecond)
+		require.True(t, c.RunUntil(5*time.Minute, func() bool { return !isDraining() }))
+	}
+}
+
+func TestOnlyABootThatMayReplaceAnotherIsSigned(t *testing.T) {
+	c := startCluster(t, fabric.Config{})
+	require.Nil(t, getEntry(c.witness, "boot/site1-0").Signature, "a founder's signature would be sent to every other founder")
+	joiner := c.addNode(3, 1)
+	c.requireServing(joiner)
+	c.victim.Crash()
+	c.victim.Start()
+	c.RunFor(5 * time.Second)
+	for _, node := range c.Nodes() {
+		require.NotNil(t, getEntry(node, "boot/site3-1").Signature, node)
+		require.EqualValues(t, 2, getEntry(node, "boot/site1-0").Version, node)
+	}
+}
+
+func TestJoiningNodeMakesNoUnsignedRemoval(t *testing.T) {
+	c := startCluster(t, fabric.Config{})
+	joiner := c.addNode(3, 1)
+	remove := func(manager *operations.Manager, done func(error)) {
+		manager.Remove(&wire.Target{Site: "site1"}, operations.RemoveForced, done)
+	}
+	require.ErrorContains(t, c.runOnce(joiner, remove), "no cluster")
+	require.True(t, c.RunUntil(time.Minute, func() bool { return getFabric(joiner).Membership().ClusterID() != 0 }))
+	require.False(t, joiner.Environment().ClusterVersion.IsFinalized())
+	c.runSigned(joiner, remove)
+	c.requireServing(joiner)
+	require.True(t, getFabric(c.witness).Membership().IsLost(c.victim.Self))
+}
+
 func TestMalformedEntryIsRefusedAlthoughItsNodeHasSignedIt(t *testing.T) {
 	c := startCluster(t, fabric.Config{})
 	for _, entry := range []*wire.ClusterEntry{{Key: "boot/site2-0", Version: 9}, {Key: "boot/new"}, {Key: "archiver/site2-0", Value: []byte{0xff}}} {
@@ -63,9 +109,13 @@ func TestNodeHandlesNoMessageOfAPeerWhoseRemovalItCannotVerify(t *testing.T) {
 	c := startCluster(t, fabric.Config{})
 	c.mergeAtThief(membership.NewRemovalEntry("", "site1-0"))
 	require.Error(t, c.callPeer(c.thief, c.witness))
+	sentBytes := c.thief.SentBytes
+	c.RunFor(10 * time.Second)
+	require.Less(t, c.thief.SentBytes-sentBytes, 100_000, "the refused node dials with backoff")
 
 	// An operator has in fact removed the node, at a site that missed the finalization.
 	c.runSigned(c.thief, (*operations.Manager).EndorseState)
+	c.RunFor(15 * time.Second) // The other nodes refuse its hellos for a while.
 	c.requireServing(c.thief)
 	require.True(t, getFabric(c.witness).Membership().IsLost(c.victim.Self))
 }

@@ -11,6 +11,9 @@ import (
 // DefaultMaxLifetime is the default of the setting max_token_lifetime.
 const DefaultMaxLifetime = 24 * time.Hour
 
+// sessionEndDelay follows the start of a revocation's second. It allows for an issuer whose clock is slightly behind.
+const sessionEndDelay = 1100 * time.Millisecond
+
 var errRevoked = protocol.NewError(protocol.CodeTokenRevoked, "the tokens of this subject were revoked")
 
 // Scope is what a token is used for: one document, or all that a prefix covers.
@@ -43,7 +46,8 @@ func (r *revocations) checkGrant(grant *Grant, scope Scope) *protocol.Error {
 	return nil
 }
 
-// AddRevocation refuses, under prefix, the tokens of subject that were issued up to the Unix time revokedAt, and ends their watches.
+// AddRevocation refuses, under prefix, the tokens of subject that were issued up to the Unix time revokedAt.
+// Their watches end early in the next second, because a client then asks for a new token, whose "iat" must be later.
 func (v *Verifier) AddRevocation(subject, prefix string, revokedAt int64) {
 	v.revocations.mutex.Lock()
 	if v.revocations.times[subject] == nil {
@@ -52,6 +56,14 @@ func (v *Verifier) AddRevocation(subject, prefix string, revokedAt int64) {
 	v.revocations.times[subject][prefix] = revokedAt
 	v.revocations.mutex.Unlock()
 
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if len(v.watches[subject]) > 0 {
+		time.AfterFunc(min(time.Unix(revokedAt, 0).Sub(v.config.ReadClock()), 0)+sessionEndDelay, func() { v.recheckSubject(subject) })
+	}
+}
+
+func (v *Verifier) recheckSubject(subject string) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	for w := range v.watches[subject] {
