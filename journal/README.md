@@ -336,7 +336,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One refused stored edit ended every later session](bugs/refused-stored-edit-ends-sessions.md)
 - [A refused stored edit is uploaded again without backoff](bugs/refused-stored-edit-has-no-backoff.md)
 - [A refused subdocument left its provider unsaved for good](bugs/refused-subdocument-never-saved.md)
-- [A refused value blocks the stored draft of a subdocument's next instance (open)](bugs/refused-value-blocks-next-subdocument.md)
+- [A refused value blocks the stored draft of a subdocument's next instance](bugs/refused-value-blocks-next-subdocument.md)
 - [Moves from several owners take their target beyond its memory budget](bugs/relay-queues-exceed-memory.md)
 - [Concurrent cold reads through a relay never finished](bugs/relayed-read-collapse.md)
 - [Moves of recently read documents made their target refuse reads](bugs/relays-retain-snapshots.md)

@@ -16,12 +16,12 @@ After a refusal the sender halved the number of updates. Each half contained the
 
 It divides at the middle of the bytes after the first update, so a prefix ends right before a large paste. A queue that fits as a whole was never affected.
 
-## Still open
+## A second cause
 
 The node must be able to parse the whole upload. A value that it refuses as invalid, or more than 192 MiB, therefore stops the queue even if a later
-update deletes that content. Removing it takes the `yjs` package, which this sender lacks, or a node that parses past its own limits. A provider encodes the queue
-without deleted content, and so saves it when the document is opened. The expected failure is "a stored update has an invalid value that a later one deletes"
-in `yjs-known-issues.test.ts`.
+update deletes that content. After such a refusal the sender now loads the `yjs` package, replaces the deleted content by its length, and uploads that.
+It rewrites the structs itself. Applying them to a copy of the document would also drop them, but would hide a conflict of IDs from the node. The tests are
+`update-rewriter.test.ts`, and "a stored update has an invalid value that a later one deletes" in `yjs-known-issues.test.ts`.
 
 ## Cost
 

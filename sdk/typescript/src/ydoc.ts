@@ -35,7 +35,7 @@ export async function recordUpdate(
   return updates.length > 0 ? mergeUpdates(updates) : undefined;
 }
 
-async function importYjs(): Promise<typeof Y> {
+export async function importYjs(): Promise<typeof Y> {
   // Bundlers accept a missing package only inside a try block.
   try {
     return await import("yjs");

@@ -86,8 +86,10 @@ test("the edits of a queue without metadata keep their bytes and their client ID
 
 test.each([
   ["was open at the same time", "word"],
-  ["has shown the refused queue", ""],
+  ["has shown the refused queue", "old"],
 ])("after a refused queue, that of a provider that %s", async (situation, expected) => {
+  const saved = encodeText("old", 7);
+  await appendUpdate(saved);
   const author = new Y.Doc();
   const nested: unknown = JSON.parse("[".repeat(600) + "]".repeat(600));
   const refused = captureTransaction(author, () => author.getMap("map").set("key", nested));
@@ -102,7 +104,8 @@ test.each([
   const client = createClient({ sites: [], store: offlineStore });
   const { doc } = new YjsProvider(client, getDocumentId(), new Y.Doc());
   await expect.poll(() => doc.getMap("map").size).toBe(earlierQueues.length);
-  doc.getText().insert(0, "word");
+  Y.applyUpdate(doc, saved, "cache");
+  doc.getText().applyDelta([{ delete: 3 }, { insert: "word" }]);
   const [edits, metadata] = await written.promise;
   doc.destroy();
 

@@ -63,7 +63,7 @@ describe("a stored update has an invalid value that a later one deletes", () => 
     await sendInBackground(new FixedStore(getDocumentId(), [updates]));
     text = await readStoredText();
   });
-  test.fails("a client without the document sends the queue", () => expect(text).toBe("typed"));
+  test("a client without the document sends the queue", () => expect(text).toBe("typed"));
 });
 
 /** Runs each of `changes` in a new instance of one subdocument of `doc`. */
@@ -100,9 +100,27 @@ describe("an earlier instance of a subdocument has stored an invalid value", () 
     const { edits } = await client.readAll(pageId);
     text = Buffer.concat(edits.map(({ data }) => data)).toString();
   });
-  test.fails("a client without the document sends the next instance's queue", () =>
-    expect(text).toContain("typed"),
-  );
+  test("a client without the document sends the next instance's queue", () =>
+    expect(text).toContain("typed"));
+});
+
+test.each([
+  ["a deletion of saved text", (text: Y.Text) => text.delete(0, 3)],
+  ["an insertion into its text", (text: Y.Text) => text.insert(5, "dependent")],
+])("%s does not overtake an earlier queue with an invalid value", async (_name, change) => {
+  const author = new Y.Doc();
+  await appendUpdate(captureTransaction(author, () => author.getText().insert(0, "old")));
+  const refused = captureTransaction(author, () => {
+    author.getText().insert(3, "paste");
+    author.getMap("map").set("key", JSON.parse("[".repeat(600) + "]".repeat(600)));
+  });
+  author.clientID++;
+  const later = captureTransaction(author, () => change(author.getText()));
+  const store = new FixedStore(getDocumentId(), [[refused], [later]]).enableBackgroundSending();
+  let refusalCount = 0;
+  createClient({ sites: selectSite(getCluster()), store }).on("warning", () => refusalCount++);
+  await expect.poll(() => refusalCount).toBeGreaterThanOrEqual(2);
+  expect([store.editCount, (await createAdminClient().read(getDocumentId())).seq]).toEqual([2, 1]);
 });
 
 describe("a subdocument is edited and reloaded many times offline", () => {
