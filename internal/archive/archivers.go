@@ -25,7 +25,9 @@ const (
 	// failurePenalty is how long other archivers are preferred to one that has failed.
 	failurePenalty               = 30 * time.Second
 	minProbeDelay, maxProbeDelay = time.Second, 10 * time.Second
-	unknownRTT                   = time.Second
+	// After a refusal, backfill pauses for between half of maxBackfillPause and all of it.
+	maxBackfillPause = 8 * time.Second
+	unknownRTT       = time.Second
 )
 
 type archiver struct {
@@ -56,6 +58,8 @@ type archiverSet struct {
 	isDown     bool
 	downSince  time.Duration
 	probeCount int
+	// No backfill starts before backfillResumesAt.
+	backfillResumesAt time.Duration
 }
 
 // addArchiver keeps the penalties that published has in previous.
@@ -73,6 +77,8 @@ func (s *archiverSet) getArchiveID() uint64 { return s.env.ArchiveIDs[s.residenc
 
 // isBlocked reports whether an upload would fail.
 func (s *archiverSet) isBlocked() bool { return s.isDown || s.getArchiveID() <= pendingArchiveID }
+
+func (s *archiverSet) refusesBackfill() bool { return s.env.Clock.Now() < s.backfillResumesAt }
 
 func (s *archiverSet) newCall(documentID string) *wire.ArchiveCall {
 	return &wire.ArchiveCall{DocumentId: documentID, Residency: s.residency, ArchiveId: s.getArchiveID()}
@@ -135,7 +141,7 @@ func (s *archiverSet) submitCall(call *wire.ArchiveCall, deadline time.Duration,
 	attempt = func() {
 		target := s.chooseArchiver()
 		s.callArchiver(target, call, min(uploadTimeout, deadline-s.env.Clock.Now()), func(response *wire.Response) {
-			if response.Error.IsRetryable() {
+			if response.Error.IsRetryable() && !isRefusedBackfill(call, response) {
 				s.recordFailure(target)
 				if remainingCount--; remainingCount > 0 && len(s.archivers) > 0 && s.env.Clock.Now() < deadline {
 					attempt()
@@ -148,10 +154,17 @@ func (s *archiverSet) submitCall(call *wire.ArchiveCall, deadline time.Duration,
 	attempt()
 }
 
+// isRefusedBackfill reports whether response comes from an archiver that works, but has no spare capacity.
+func isRefusedBackfill(call *wire.ArchiveCall, response *wire.Response) bool {
+	return call.IsBackfill && response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_OVERLOADED
+}
+
 // uploadObject reports whether the store has the object of call.
 func (s *archiverSet) uploadObject(call *wire.ArchiveCall, done func(isStored bool)) {
 	s.submitCall(call, s.env.Clock.Now()+attemptCount*uploadTimeout, func(response *wire.Response) {
-		if response.Error != nil && !s.isDown {
+		if isRefusedBackfill(call, response) {
+			s.backfillResumesAt = s.env.Clock.Now() + s.env.DrawBackoff(maxBackfillPause, maxBackfillPause, 0, 2)
+		} else if response.Error != nil && !s.isDown {
 			s.env.Logger.Warn("uploads to the archive fail; edits stay on their replicas until it returns", "residency", s.residency, "error", response.Error.Message)
 			s.isDown, s.downSince, s.probeCount = true, s.env.Clock.Now(), 0
 			s.scheduleProbe()

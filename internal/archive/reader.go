@@ -25,6 +25,17 @@ type Reader struct {
 
 // ServeOwner runs the first step, at the owner.
 func (r *Reader) ServeOwner(replica *replication.Replica, split *document.Split, read *wire.HistoryRead, reply func(*wire.Response)) {
+	// An edit has its time from its acceptance, so one that is not committed yet may belong to the version.
+	split.AwaitAccepted(func(isApplied bool) {
+		if isApplied {
+			r.confirmHead(replica, split, read, reply)
+		} else {
+			reply(replication.NewRedirect())
+		}
+	})
+}
+
+func (r *Reader) confirmHead(replica *replication.Replica, split *document.Split, read *wire.HistoryRead, reply func(*wire.Response)) {
 	split.Confirm(&wire.Read{}, func(confirmed *wire.Response) {
 		if confirmed.Error != nil {
 			reply(confirmed)

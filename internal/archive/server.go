@@ -12,6 +12,8 @@ import (
 
 const (
 	maxWriteCount, maxQueryCount = 512, 16
+	// Backfill is refused while maxBackfillWriteCount writes of any kind are in progress.
+	maxBackfillWriteCount = 128
 	// callBytes estimates the memory of a request to the store, and queryBytes that of the objects of a query.
 	callBytes, queryBytes = 32 << 10, 4 << 20
 	// probeName follows the cluster's prefix in the key of the object that a check writes.
@@ -37,6 +39,8 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 	count, maxCount, class, sizeBytes := &s.writeCount, maxWriteCount, admission.Background, callBytes+2*call.SizeVT()
 	if call.Query != nil {
 		count, maxCount, class, sizeBytes = &s.queryCount, maxQueryCount, admission.Read, queryBytes
+	} else if call.IsBackfill {
+		maxCount = maxBackfillWriteCount
 	}
 	target := s.buckets[call.Residency]
 	switch {

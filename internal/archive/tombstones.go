@@ -32,7 +32,7 @@ func newTombstoneQueue(env *host.Environment, registry *Registry) *tombstoneQueu
 func (q *tombstoneQueue) newName(configuration *wire.Configuration) *wire.ObjectName {
 	return &wire.ObjectName{
 		Kind: wire.ObjectKind_OBJECT_KIND_TOMBSTONE, Generation: configuration.Generation, HistoryId: location.GetHistoryID(configuration),
-		TimeMs: q.env.Clock.WallTime().UnixMilli(), Residency: configuration.Residency,
+		TimeMs: q.env.Clock.AgreedTime().UnixMilli(), Residency: configuration.Residency,
 	}
 }
 

@@ -20,9 +20,9 @@ const (
 	// An object ends with the entry or the value that reaches maxObjectBytes. Reading that is one step of the event loop.
 	maxObjectBytes     = 1 << 20
 	entryOverheadBytes = 128
-	// maxUploadCount bounds the documents whose uploads are in progress.
-	maxUploadCount = 32
-	stepCost       = 100 * time.Microsecond
+	// maxUploadCount bounds the documents whose uploads are in progress. Backfill starts only below maxBackfillCount.
+	maxUploadCount, maxBackfillCount = 32, 8
+	stepCost                         = 100 * time.Microsecond
 	// The whole log is uploaded again after minRewriteCount segments and one for each rewriteBytes of the
 	// document, so that a read needs few objects however slowly the document has grown.
 	minRewriteCount, rewriteBytes = 256, 128 << 10
@@ -40,15 +40,18 @@ type Uploader struct {
 	tombstones *tombstoneQueue
 	statistics *Statistics
 
-	waiting      []*upload
-	runningCount int
-	finalBytes   int
+	waiting, waitingBackfill []*upload
+	runningCount             int
+	finalBytes               int
 }
 
 // GetPolicy implements duty.Worker.
 func (u *Uploader) GetPolicy(residency string) duty.Policy {
 	archivers := u.registry.getSet(residency)
-	return duty.Policy{Interval: archivers.interval, MaxBytes: maxPendingBytes, IsBlocked: archivers.isBlocked(), BlockedSince: archivers.downSince}
+	return duty.Policy{
+		Interval: archivers.interval, MaxBytes: maxPendingBytes, IsBlocked: archivers.isBlocked(), BlockedSince: archivers.downSince,
+		RefusesBackfill: archivers.refusesBackfill(),
+	}
 }
 
 func (u *Uploader) getArchivers(replica *replication.Replica) *archiverSet {
@@ -58,14 +61,24 @@ func (u *Uploader) getArchivers(replica *replication.Replica) *archiverSet {
 // Run implements duty.Worker.
 func (u *Uploader) Run(task duty.Task, done func(*wire.DutyMark)) {
 	archivers := u.getArchivers(task.Replica)
-	u.waiting = append(u.waiting, &upload{Task: task, uploader: u, archivers: archivers, archiveID: archivers.getArchiveID(), term: task.Replica.Term(), done: done})
+	next := &upload{Task: task, uploader: u, archivers: archivers, archiveID: archivers.getArchiveID(), term: task.Replica.Term(), done: done}
+	if task.IsBackfill {
+		u.waitingBackfill = append(u.waitingBackfill, next)
+	} else {
+		u.waiting = append(u.waiting, next)
+	}
 	u.startWaiting()
 }
 
 func (u *Uploader) startWaiting() {
-	for ; u.runningCount < maxUploadCount && len(u.waiting) > 0; u.runningCount++ {
-		next := u.waiting[0]
-		u.waiting[0], u.waiting = nil, u.waiting[1:]
+	u.startUploads(&u.waiting, maxUploadCount)
+	u.startUploads(&u.waitingBackfill, maxBackfillCount)
+}
+
+func (u *Uploader) startUploads(queue *[]*upload, maxRunningCount int) {
+	for ; u.runningCount < maxRunningCount && len(*queue) > 0; u.runningCount++ {
+		next := (*queue)[0]
+		(*queue)[0], *queue = nil, (*queue)[1:]
 		next.scheduleStep(next.start)
 	}
 }
@@ -138,7 +151,7 @@ func (u *Uploader) readSegment(replica *replication.Replica, split *document.Spl
 		return true
 	})
 	if len(call.Object.Entries) == 0 {
-		name.PreviousSeq, name.LastSeq, name.TimeMs = split.Seq(), split.Seq(), u.env.Clock.WallTime().UnixMilli()
+		name.PreviousSeq, name.LastSeq, name.TimeMs = split.Seq(), split.Seq(), u.env.Clock.AgreedTime().UnixMilli()
 	}
 	return call
 }
@@ -166,7 +179,8 @@ func (p *upload) scheduleStep(step func()) {
 	p.uploader.env.Admission.Defer(admission.Background, stepCost, func() {
 		historyID, _ := p.Replica.History()
 		isCurrent := p.Replica.IsOwner() && p.Replica.Term() == p.term && (p.historyID == 0 || p.historyID == historyID) && !p.Split.IsRestoring()
-		if !isCurrent || p.archivers.isDown || p.archivers.getArchiveID() != p.archiveID || !p.Replica.TryRead(step) {
+		isRefused := p.archivers.isDown || p.IsBackfill && p.archivers.refusesBackfill()
+		if !isCurrent || isRefused || p.archivers.getArchiveID() != p.archiveID || !p.Replica.TryRead(step) {
 			p.finish(nil)
 		}
 	})
@@ -182,7 +196,8 @@ func (p *upload) finish(mark *wire.DutyMark) {
 }
 
 func (p *upload) sendObject(call *wire.ArchiveCall, next func()) {
-	call.ArchiveId = p.archiveID
+	// A large document would never finish if any of its objects could be refused.
+	call.ArchiveId, call.IsBackfill, p.IsBackfill = p.archiveID, p.IsBackfill, false
 	p.archivers.uploadObject(call, func(isStored bool) {
 		if isStored {
 			next()

@@ -61,7 +61,7 @@ func (d *Directory) PrepareCommand(shardKey string, requested *wire.ShardCommand
 		Updates: requested.Updates, UsesLineage: isFinalized && len(requested.Updates) > 0,
 	}
 	if isFinalized && (command.Create != nil || len(command.Updates) > 0) {
-		command.TimeMs = max(1, d.env.Clock.WallTime().UnixMilli())
+		command.TimeMs = max(1, d.env.Clock.AgreedTime().UnixMilli())
 	}
 	if isFinalized {
 		command.Stop = requested.Stop

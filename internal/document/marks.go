@@ -106,7 +106,7 @@ func (s *Split) NewMark(duty wire.Duty) *wire.DutyMark {
 	_, appliedIndex := s.log.AppliedRange()
 	return &wire.DutyMark{
 		Duty: duty, HistoryId: getHistoryID(s.log), Index: appliedIndex, LoggedBytes: s.state.LoggedBytes,
-		PendingSinceMs: s.env.Clock.WallTime().UnixMilli(),
+		PendingSinceMs: s.env.Clock.AgreedTime().UnixMilli(),
 	}
 }
 
@@ -152,7 +152,7 @@ func (p *pipeline) advanceTime() int64 {
 	if !p.split.env.ClusterVersion.IsFinalized() {
 		return 0
 	}
-	p.state.TimeMs = max(p.state.TimeMs, p.split.env.Clock.WallTime().UnixMilli())
+	p.state.TimeMs = max(p.state.TimeMs, p.split.env.Clock.AgreedTime().UnixMilli())
 	return p.state.TimeMs
 }
 

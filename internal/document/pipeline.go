@@ -201,6 +201,9 @@ func (s *Split) awaitPipeline(next waiter) {
 	last.waiters = append(last.waiters, next)
 }
 
+// AwaitAccepted calls done when everything accepted so far is applied, or the ownership has ended.
+func (s *Split) AwaitAccepted(done func(isApplied bool)) { s.awaitPipeline(waiterFunc(done)) }
+
 // pendingReply is a response that waits until the pipeline is applied, and until a quorum has
 // confirmed the owner after the request arrived.
 type pendingReply struct {

@@ -9,8 +9,10 @@ const NextTurnDelay = time.Microsecond
 type Clock struct {
 	now       time.Duration
 	wallStart time.Time
-	timers    timerHeap
-	sequence  uint64
+	// agreedStart is zero until SetAgreedTime.
+	agreedStart time.Time
+	timers      timerHeap
+	sequence    uint64
 }
 
 // NewClock returns a clock at time 0, which corresponds to wallStart.
@@ -26,6 +28,18 @@ func (c *Clock) WallTime() time.Time { return c.wallStart.Add(c.now) }
 
 // SetWallTime steps the calendar time and leaves Now and the timers unchanged.
 func (c *Clock) SetWallTime(wallTime time.Time) { c.wallStart = wallTime.Add(-c.now) }
+
+// AgreedTime returns the calendar time that other sites have confirmed, or WallTime if none has. A step of WallTime does not change it.
+// Stored times that never decrease use it, because one time in the future would hold back all later ones.
+func (c *Clock) AgreedTime() time.Time {
+	if c.agreedStart.IsZero() {
+		return c.WallTime()
+	}
+	return c.agreedStart.Add(c.now)
+}
+
+// SetAgreedTime steps AgreedTime.
+func (c *Clock) SetAgreedTime(agreedTime time.Time) { c.agreedStart = agreedTime.Add(-c.now) }
 
 // SetNow moves the clock forward to now. It runs no timer.
 func (c *Clock) SetNow(now time.Duration) { c.now = max(c.now, now) }

@@ -38,6 +38,7 @@ const (
 type backlog struct {
 	scheduler *Scheduler
 	timer     *host.Timer
+	backfill  backfill
 	phase     passPhase
 	cursor    catalog.Cursor
 	// reviewCursor is nil unless a review is running.
@@ -46,6 +47,12 @@ type backlog struct {
 	needsPass                      bool
 	wakeCount, checkpointTaskCount int
 	totals, lastTotals             [document.DutyCount]total
+}
+
+// attempt has the duties of a replica that are due.
+type attempt struct {
+	key  string
+	mask uint32
 }
 
 type passPhase uint8
@@ -69,6 +76,7 @@ func toSeconds(clockTime time.Duration) int32 { return int32(max(0, clockTime)/t
 
 func (b *backlog) start(scheduler *Scheduler) {
 	b.scheduler, b.timer = scheduler, scheduler.env.Clock.NewTimer(b.startPass)
+	b.backfill = backfill{scheduler: scheduler, timer: scheduler.env.Clock.NewTimer(b.backfill.wakeNext)}
 	scheduler.engine.Catalog().OnWrite = func(key string, state *wire.ReplicaState) {
 		if !b.needsPass && b.selectEnabled(scheduler.engine.Catalog().GetOpenDuties(key, state)) != 0 {
 			b.requestPass()
@@ -118,31 +126,33 @@ func (b *backlog) endAttempt(count *int) {
 }
 
 func (b *backlog) runStep() {
-	var dueKeys []string
+	var attempts []attempt
 	isComplete := b.scheduler.engine.Catalog().ScanDuties(&b.cursor, uint8(b.scheduler.enabledMask),
 		func(key string, duties *catalog.Duties, owner *link.Peer, isLoaded bool) bool {
-			if b.needsPass = true; b.visitReplica(duties, owner, isLoaded) {
-				dueKeys = append(dueKeys, key)
+			b.needsPass = true
+			if dueMask := b.visitReplica(key, duties, owner, isLoaded); dueMask != 0 {
+				attempts = append(attempts, attempt{key, dueMask})
 			}
-			return len(dueKeys) < stepSize
+			return len(attempts) < stepSize
 		})
-	for _, key := range dueKeys {
-		b.startAttempt(key)
+	for _, due := range attempts {
+		b.startAttempt(due)
 	}
 	switch {
 	case isComplete:
+		b.backfill.finishPass()
 		if b.phase, b.lastTotals = passIdle, b.totals; b.needsPass {
 			b.requestPass()
 		}
 	case b.isFull():
 		b.phase = passPaused
 	default:
-		b.deferStep(len(dueKeys))
+		b.deferStep(len(attempts))
 	}
 }
 
-// visitReplica reports whether an attempt is due.
-func (b *backlog) visitReplica(duties *catalog.Duties, owner *link.Peer, isLoaded bool) bool {
+// visitReplica returns the duties that are due, except for backfill.
+func (b *backlog) visitReplica(key string, duties *catalog.Duties, owner *link.Peer, isLoaded bool) uint32 {
 	now := toSeconds(b.scheduler.env.Clock.Now())
 	isLastOwner := owner != nil && owner.IsSelf()
 	hasOtherOwner := owner != nil && !isLastOwner && owner.IsAvailable()
@@ -155,7 +165,7 @@ func (b *backlog) visitReplica(duties *catalog.Duties, owner *link.Peer, isLoade
 		duties.RetryAt = now + int32(followerDelay/time.Second)<<duties.AttemptCount
 	}
 	if isInUse {
-		return false
+		return 0
 	}
 	pendingMask := b.selectEnabled(duties.OpenMask)
 	for duty := range b.totals {
@@ -165,12 +175,27 @@ func (b *backlog) visitReplica(duties *catalog.Duties, owner *link.Peer, isLoade
 			}
 		}
 	}
-	isDue := duties.RetryAt != retryAtRunning && (!hasOtherOwner || now >= duties.RetryAt) &&
-		b.selectUnblocked(pendingMask, b.scheduler.engine.Catalog().GetResidency(duties)) != 0
-	if isDue {
-		duties.RetryAt, duties.AttemptCount = 0, min(duties.AttemptCount+1, maxDoublingCount)
+	if duties.RetryAt == retryAtRunning || hasOtherOwner && now < duties.RetryAt {
+		return 0
 	}
-	return isDue
+	residency := b.scheduler.engine.Catalog().GetResidency(duties)
+	dueMask := b.selectUnblocked(pendingMask, residency)
+	if dueMask&archiveMask != 0 {
+		// An owner uploads before it closes a document if it can, so only the loss of the owner leaves changes that are not overdue.
+		age := time.Duration(now-duties.PendingSince) * time.Second
+		if isLastOwner || hasOtherOwner || age > b.scheduler.workers[wire.Duty_DUTY_ARCHIVE].GetPolicy(residency).Interval+overdueMargin {
+			dueMask &^= archiveMask
+			b.backfill.offerKey(key, hasOtherOwner)
+		}
+	}
+	if dueMask != 0 {
+		recordAttempt(duties)
+	}
+	return dueMask
+}
+
+func recordAttempt(duties *catalog.Duties) {
+	duties.RetryAt, duties.AttemptCount = 0, min(duties.AttemptCount+1, maxDoublingCount)
 }
 
 func (b *backlog) selectUnblocked(mask uint32, residency string) uint32 {
@@ -209,13 +234,13 @@ func (b *backlog) startReview() {
 }
 
 // startAttempt needs an owner if the checkpoint may lack a change, or if a duty needs more than the checkpoint.
-func (b *backlog) startAttempt(key string) {
-	engine := b.scheduler.engine
+func (b *backlog) startAttempt(due attempt) {
+	key, engine := due.key, b.scheduler.engine
 	state := engine.Catalog().FindState(key)
 	if state == nil {
 		return
 	}
-	pendingMask := b.findStartable(key, state)
+	pendingMask := due.mask & b.findStartable(key, state)
 	// A revived group is in service once it has more than one voter.
 	isSettledGroup := !location.IsMoving(state.Record.Configuration) && len(state.Record.Configuration.Members) > 1
 	for duty, worker := range b.scheduler.workers {

@@ -49,6 +49,8 @@ type ownedDocument struct {
 	residency string
 	duties    [document.DutyCount]dutyState
 	timer     *host.Timer
+	// initialChangedIndex is Split.ChangedIndex at the start of the ownership.
+	initialChangedIndex uint64
 	// saveAt is the time of the next Split.SaveMarks, or 0.
 	saveAt time.Duration
 	// isClosing is set from PrepareClose until a task ends with no other running.
@@ -57,13 +59,13 @@ type ownedDocument struct {
 
 func newOwnedDocument(s *Scheduler, replica *replication.Replica, split *document.Split) *ownedDocument {
 	d := &ownedDocument{scheduler: s, replica: replica, split: split, residency: replica.Configuration().Residency}
-	d.timer = s.env.Clock.NewTimer(d.startDueTasks)
+	d.timer, d.initialChangedIndex = s.env.Clock.NewTimer(d.startDueTasks), split.ChangedIndex()
 	for duty := range d.duties {
 		state := &d.duties[duty]
 		state.mark = split.GetMark(wire.Duty(duty))
 		if sinceMs := state.mark.PendingSinceMs; sinceMs != 0 && !split.IsCovered(state.mark) {
 			// A document that keeps moving must not keep postponing its duties.
-			state.phase, state.pendingSince = phasePending, s.env.Clock.Now()-max(0, s.env.Clock.WallTime().Sub(time.UnixMilli(sinceMs)))
+			state.phase, state.pendingSince = phasePending, s.env.Clock.Now()-max(0, s.env.Clock.AgreedTime().Sub(time.UnixMilli(sinceMs)))
 			d.timer.RunWithin(0)
 		}
 	}
@@ -141,7 +143,7 @@ func (d *ownedDocument) startDueTasks() {
 		case state.phase == phaseFailed:
 			d.timer.RunWithin(state.retryAt - now)
 		case state.phase == phasePending && d.getDelay(state, worker.GetPolicy(d.residency)) == 0:
-			d.startTask(state, worker)
+			d.startTask(wire.Duty(duty), worker)
 		}
 	}
 	if d.saveAt > now {
@@ -155,7 +157,8 @@ func (d *ownedDocument) startDueTasks() {
 	}
 }
 
-func (d *ownedDocument) startTask(state *dutyState, worker Worker) {
+func (d *ownedDocument) startTask(duty wire.Duty, worker Worker) {
+	state, policy, isBackfill := &d.duties[duty], worker.GetPolicy(d.residency), d.isBackfill(duty)
 	waiters, startedAt := state.waiters, d.scheduler.env.Clock.Now()
 	state.phase, state.waiters = phaseRunning, nil
 	finish := func(mark *wire.DutyMark) {
@@ -164,11 +167,11 @@ func (d *ownedDocument) startTask(state *dutyState, worker Worker) {
 		}
 		notifyWaiters(waiters, mark)
 	}
-	if worker.GetPolicy(d.residency).IsBlocked || !d.replica.IsInService() || d.split.IsRestoring() {
+	if policy.IsBlocked || isBackfill && policy.RefusesBackfill || !d.replica.IsInService() || d.split.IsRestoring() {
 		finish(nil)
 		return
 	}
-	worker.Run(Task{Replica: d.replica, Split: d.split, Previous: state.mark, IsClosing: d.isClosing}, finish)
+	worker.Run(Task{Replica: d.replica, Split: d.split, Previous: state.mark, IsClosing: d.isClosing, IsBackfill: isBackfill}, finish)
 }
 
 func (d *ownedDocument) finishTask(state *dutyState, mark *wire.DutyMark, startedAt time.Duration) {
@@ -209,7 +212,11 @@ func (d *ownedDocument) hasDutyIn(expected phase) bool {
 
 func (d *ownedDocument) runNow(duty wire.Duty, done func(*wire.DutyMark)) {
 	d.HandleChange()
-	switch state := &d.duties[duty]; state.phase {
+	state := &d.duties[duty]
+	if state.phase == phaseFailed && d.isBackfill(duty) {
+		state.phase = phasePending
+	}
+	switch state.phase {
 	case phaseSettled:
 		done(state.mark)
 	case phaseFailed:

@@ -54,6 +54,8 @@ type Policy struct {
 	IsBlocked bool
 	// BlockedSince is the time at which IsBlocked was last set.
 	BlockedSince time.Duration
+	// RefusesBackfill is IsBlocked for the tasks with IsBackfill.
+	RefusesBackfill bool
 }
 
 // Task is one run of a duty. The replica owns its document at the start, and is not being restored.
@@ -64,6 +66,8 @@ type Task struct {
 	Previous *wire.DutyMark
 	// IsClosing is set if the document closes afterwards.
 	IsClosing bool
+	// IsBackfill is set if the task has no deadline left to meet, and so yields to all others.
+	IsBackfill bool
 }
 
 // Scheduler runs the duties of one node's documents.

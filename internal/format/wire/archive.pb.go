@@ -418,8 +418,10 @@ type ArchiveCall struct {
 	Object *ArchiveObject `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
 	Query  *HistoryQuery  `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	// These select the bucket.
-	Residency     string `protobuf:"bytes,5,opt,name=residency,proto3" json:"residency,omitempty"`
-	ArchiveId     uint64 `protobuf:"fixed64,6,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	Residency string `protobuf:"bytes,5,opt,name=residency,proto3" json:"residency,omitempty"`
+	ArchiveId uint64 `protobuf:"fixed64,6,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	// The archiver refuses such an upload first.
+	IsBackfill    bool `protobuf:"varint,7,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +496,13 @@ func (x *ArchiveCall) GetArchiveId() uint64 {
 		return x.ArchiveId
 	}
 	return 0
+}
+
+func (x *ArchiveCall) GetIsBackfill() bool {
+	if x != nil {
+		return x.IsBackfill
+	}
+	return false
 }
 
 // HistoryQuery is a read of the archive, after the document's owner has confirmed head.
@@ -645,7 +654,7 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"\x0eearlier_values\x18\x03 \x03(\v2\x1a.bivane.wire.v1.ObjectNameR\rearlierValues\x12\x1d\n" +
 	"\n" +
 	"owner_site\x18\x04 \x01(\tR\townerSite\x12\x1c\n" +
-	"\tresidency\x18\x05 \x01(\tR\tresidency\"\x86\x02\n" +
+	"\tresidency\x18\x05 \x01(\tR\tresidency\"\xa7\x02\n" +
 	"\vArchiveCall\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +
@@ -654,7 +663,9 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"\x05query\x18\x04 \x01(\v2\x1c.bivane.wire.v1.HistoryQueryR\x05query\x12\x1c\n" +
 	"\tresidency\x18\x05 \x01(\tR\tresidency\x12\x1d\n" +
 	"\n" +
-	"archive_id\x18\x06 \x01(\x06R\tarchiveId\"\x88\x01\n" +
+	"archive_id\x18\x06 \x01(\x06R\tarchiveId\x12\x1f\n" +
+	"\vis_backfill\x18\a \x01(\bR\n" +
+	"isBackfill\"\x88\x01\n" +
 	"\fHistoryQuery\x12/\n" +
 	"\x04read\x18\x01 \x01(\v2\x1b.bivane.wire.v1.HistoryReadR\x04read\x12/\n" +
 	"\x04head\x18\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryHeadR\x04head\x12\x16\n" +

@@ -141,6 +141,7 @@ func (m *ArchiveCall) CloneVT() *ArchiveCall {
 	r.Query = m.Query.CloneVT()
 	r.Residency = m.Residency
 	r.ArchiveId = m.ArchiveId
+	r.IsBackfill = m.IsBackfill
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -503,6 +504,16 @@ func (m *ArchiveCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBackfill {
+		i--
+		if m.IsBackfill {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ArchiveId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ArchiveId))
@@ -808,6 +819,9 @@ func (m *ArchiveCall) SizeVT() (n int) {
 	}
 	if m.ArchiveId != 0 {
 		n += 9
+	}
+	if m.IsBackfill {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1792,6 +1806,26 @@ func (m *ArchiveCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackfill", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackfill = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -617,3 +617,40 @@ func TestHistoryAndRestoreMatchTheEditsUnderFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestOwnerWithAFastClockGivesEditsTheTimeOfItsPeers(t *testing.T) {
+	for name, restarts := range map[string]bool{"step": false, "boot": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newArchivingCluster(t, longRetention)
+			c.appendEdits(0, 1, "a")
+			for _, node := range c.getSiteNodes(0) {
+				if restarts {
+					node.Crash()
+					node.Start()
+				}
+				node.SetClockOffset(24 * time.Hour)
+			}
+			for seq := uint64(2); seq <= 20; seq++ {
+				c.appendEdits(0, seq, "b")
+				c.RunFor(3 * time.Second)
+			}
+			require.Equal(t, getSiteName(0), c.findLastOwner().Self.Site)
+			require.Len(t, c.readVersion(&wire.HistoryRead{AtTimeMs: c.getWallTimeMs()}), 20)
+		})
+	}
+}
+
+func TestReadAtATimeWaitsForTheEditsThatHaveAnEarlierTime(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	c.appendEdits(0, 1, "a")
+	owner := c.findLastOwner()
+	var response *wire.Response
+	owner.Do(func() {
+		service := getFabric(owner).Service()
+		service.Submit(documentID, &wire.Request{Operation: &wire.Request_Append{Append: newAppend(2, "b")}}, func(*wire.Response) {})
+		read := &wire.HistoryRead{AtTimeMs: owner.Environment().Clock.WallTime().UnixMilli()}
+		service.Submit(documentID, &wire.Request{Operation: &wire.Request_HistoryRead{HistoryRead: read}}, func(result *wire.Response) { response = result })
+	})
+	c.RunFor(time.Second)
+	require.Equal(t, []string{"a", "b"}, listContents(response.Page))
+}
