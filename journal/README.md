@@ -100,6 +100,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [void-disks.md](decisions/void-disks.md): what disks that return after a revival may do, and the lineages that replace generation arithmetic.
 - [backup-and-revival.md](decisions/backup-and-revival.md): consistent backups of a serving cluster, and reviving a group without a quorum.
 - [archive.md](decisions/archive.md): version history and continuous backup from the committed log.
+- [residency.md](decisions/residency.md): keeping a document on the nodes with a label.
 - [duties.md](decisions/duties.md): work that follows each change of a document, and survives its moves and failovers.
 - [lost-documents.md](decisions/lost-documents.md): restoring a lost document under its own ID.
 

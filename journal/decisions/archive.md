@@ -24,6 +24,14 @@ A snapshot erased the edits that it replaced, with their authors. A backup file 
 | The client of the store | The AWS SDK's S3 client with credentials from the environment (chosen) | No profiles or instance roles yet. The directory store is separate code behind the same interface |
 | Where a restore enters the cluster | One node | A node relays at most 1,000 documents a second |
 | | Every node whose admin port answers (chosen) | 718 a second with 4 nodes and 869 with 12, where four shared cores were the limit |
+| A replaced or emptied bucket | Marks name no bucket | The new bucket silently lacked every document's earlier log |
+| | Marks name a hash of the URL | Misses an emptied bucket, and refills a copied one or one with a new endpoint |
+| | Marks name an ID that a marker object in the bucket proves (chosen) | The ID changes only when all archivers lack the marker, so one wrong URL cannot split the archive |
+| Documents that precede the archive | Wake 256 a second at each node, in one queue with live uploads | 2.5 million documents doubled each node's CPU time, from 0.5 to 1.05 cores. Followers woke them too, and the pass paused, which delayed the feed |
+| | Wake 16 a second, behind live uploads, and let archivers refuse them (chosen) | A node with 165,000 documents needs three hours. The pass samples at random, so it needs no cursor and failing documents starve no others |
+| An owner with a fast clock | Let times decrease | Breaks the binary search by time, and the objects' names |
+| | Compare with four sites, on a timer | Fixes a step. A node that booted with the wrong time won an election before the farthest site had answered |
+| | The same, and until then take the earliest time of the voters (chosen) | The query precedes the request for the vote on the same link. A node with a right clock sends nothing after its first comparison |
 
 ## Failures
 
@@ -32,12 +40,12 @@ A snapshot erased the edits that it replaced, with their authors. A backup file 
 - The audit first compared edit times with its own clock. That is wrong under its clock faults of an hour, so it checks only that times do not decrease and that a time selects the right version.
 - An archiver with a fast clock would have expired history early. It skips its sweep while its peers' clocks disagree with its own.
 - The size of a move omitted the replaced edits that wait for the archive, and a gateway did not count a large version while its fragments arrived.
+- A read at a time missed an edit that had its time but was not committed yet, so two reads of one time could differ. It now waits for the accepted edits.
 
 ## Limits that remain
 
-- Marks do not name the bucket, so an emptied or replaced bucket is not filled again.
 - The removal of the last archiver ends the archive. Seed 1799559690 of the simulator showed that nothing reported this, so it has an alert now.
-- An owner with a fast clock leaves its documents' times ahead until real time has caught up.
+- A clock that is less than 10 s fast, or one that a majority of the compared sites shares, still holds back later times by its error.
 - A low disk frees unarchived edits only at a document's next snapshot.
 
 ## Tests

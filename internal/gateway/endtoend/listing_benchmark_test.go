@@ -3,6 +3,7 @@ package endtoend
 import (
 	"flag"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -38,9 +39,9 @@ func createDocuments(b *testing.B, nodes []*launcher.Node, prefix string, count 
 }
 
 // BenchmarkListing times a page of 1,000 IDs and an empty poll for a tenant with 5,000 documents, on 12 sites of
-// three continents, before and after other tenants have created theirs.
+// three continents, before and after other tenants have created theirs. CPU times exclude the rate of the idle cluster.
 func BenchmarkListing(b *testing.B) {
-	const roundCount = 21
+	const roundCount = 41
 	nodes := launchertest.Start(b, launcher.Config{Map: launchertest.SelectSites(b, 12), Placement: "static"}).Nodes()
 	c := newClient(b, nodes[0])
 	sumCPUTime := func() (total time.Duration) {
@@ -49,21 +50,35 @@ func BenchmarkListing(b *testing.B) {
 		}
 		return total
 	}
+	measureIdleCores := func() float64 {
+		const idleDuration = 5 * time.Second
+		startCPUTime := sumCPUTime()
+		time.Sleep(idleDuration)
+		return float64(sumCPUTime()-startCPUTime) / float64(idleDuration)
+	}
 	measure := func(name string, request func()) {
 		var durations []time.Duration
-		startCPUTime := sumCPUTime()
+		idleCores := measureIdleCores()
+		startCPUTime, startTime := sumCPUTime(), time.Now()
 		for range roundCount {
 			startedAt := time.Now()
 			request()
 			durations = append(durations, time.Since(startedAt))
 		}
+		cpuTime, elapsed := sumCPUTime()-startCPUTime, time.Since(startTime)
+		idleCores = (idleCores + measureIdleCores()) / 2
 		slices.Sort(durations)
+		b.ReportMetric(idleCores, name+"-idle-cores")
 		b.ReportMetric(float64(durations[roundCount/2].Milliseconds()), name+"-median-ms")
 		b.ReportMetric(float64(durations[roundCount-1].Milliseconds()), name+"-max-ms")
-		b.ReportMetric(float64((sumCPUTime()-startCPUTime).Milliseconds())/roundCount, name+"-cpu-ms")
+		b.ReportMetric((cpuTime.Seconds()-idleCores*elapsed.Seconds())*1000/roundCount, name+"-cpu-ms")
 	}
 	measureTenant := func(phase string) {
 		time.Sleep(40 * time.Second) // The new documents close.
+		// Their publication and the compactions have ended once the CPU rate has stopped falling.
+		for previous, current := math.Inf(1), measureIdleCores(); current < 0.9*previous; {
+			previous, current = current, measureIdleCores()
+		}
 		var cursor string
 		for hasMore := true; hasMore; {
 			page, err := c.ReadChanges(b.Context(), "tenant", cursor)

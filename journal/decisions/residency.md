@@ -1,0 +1,31 @@
+# Residency
+
+## Problem
+
+Placement followed the editors to any site. Nothing could keep a document in one jurisdiction, and its content also reached disks outside its replicas: retained copies, queued Yjs updates and the archive.
+
+## Options
+
+| question | option | result |
+|---|---|---|
+| Where labels are known | In the overlay's site descriptions | A node knows only some sites there, so it could neither find a distant eligible site nor tell that none exists |
+| | One entry of the cluster state for each label and site (chosen) | Every node knows the candidates. The entry can be stale, and a site's nodes can differ during a change |
+| Who enforces it | Each caller that chooses sites | Creation, moves, repair, return, drain, offload, revival and restore each choose, and a new caller would forget |
+| | The callers choose, and the receiver of a replica checks its own labels (chosen) | A stale entry or a wrong caller costs a refusal, and no content is written |
+| A Yjs client at an ineligible gateway | Proxy its socket to an eligible node | A second relay protocol, and a long round trip for each awareness message |
+| | Keep the room in the gateway's memory, and send only a queue entry to an eligible node (chosen) | If no eligible node is reachable, the updates are not queued, and only the client has them |
+| A cache at an ineligible node | None | A distant viewer could not be served by its own gateway |
+| | In memory, until 2 s after its last use (chosen) | |
+| A node loses a label | Drain its labelled replicas automatically | A typing error would move all of them, and they would lie on an ineligible node meanwhile |
+| | Refuse to start (chosen) | The operator drains it first |
+| The archive | Leave labelled documents out | They would have no history and no continuous backup |
+| | One archive for each label, with its own archivers (chosen) | A label without one has no history, and never falls back to the common bucket |
+
+## Failures
+
+- Two paths built a new request for a creation and dropped its residency: the relay of a restore, and an HTTP append that runs as a job. Both created unlabelled documents, and the tests that search for the content found them.
+- The bench wrote `labels` into each node's file, which earlier releases refuse, so it could not compare them. It now sets the variable.
+
+## Tests
+
+Two of seven seeds of the simulator have labelled documents, and its monitor checks invariant I12. `test/cluster/residency_test.go` searches the data directories of real nodes for the content.
