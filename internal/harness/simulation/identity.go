@@ -97,7 +97,8 @@ func (n *injector) misconfigureFailureDomain(targets []*world.Node) func() {
 // changeReplicaCount switches between 3 and 5 replicas. It restarts targets now, and the others at the heal.
 func (n *injector) changeReplicaCount(targets []*world.Node) func() {
 	next := map[int]int{3: 5, 5: 3}[n.config.fabric.ReplicaCount]
-	if n.countFailureDomains(n.listRemainingNodes(nil)) < next {
+	lacksLabel := func(node *world.Node) bool { return len(n.config.labelledSites) > 0 && !hasLabel(node) }
+	if n.countFailureDomains(slices.DeleteFunc(n.listRemainingNodes(nil), lacksLabel)) < next {
 		return nil
 	}
 	n.config.fabric.ReplicaCount = next
