@@ -356,7 +356,7 @@ type entryPoint struct {
 func (p entryPoint) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
 	switch env := p.fabric.env; {
 	case (request.GetHistoryRead() != nil || request.GetRestore().GetIsCopy()) && !env.ClusterVersion.IsFinalized():
-		failure := cmp.Or(wiring{p.fabric}.CheckReady(),
+		failure := cmp.Or(wiring{p.fabric}.CheckClusterVersion(),
 			wire.NewError(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "%v", env.ClusterVersion.CheckFeature("reading or copying a version")))
 		env.Clock.Schedule(0, func() { done(&wire.Response{Error: failure}) })
 	case request.GetRevoke() != nil:

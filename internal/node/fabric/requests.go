@@ -289,9 +289,17 @@ func (w wiring) CheckReady() *wire.Error {
 		"node %q is in no cluster yet: it is joining, or `bivane init` has not run", w.env.Self.Name)
 }
 
+// CheckClusterVersion implements session.Handler. A new node has the cluster's ID before it has the cluster's version.
+func (w wiring) CheckClusterVersion() *wire.Error {
+	if failure := w.CheckReady(); failure != nil || w.env.ClusterVersion.IsFinalized() || w.overlay.IsJoined() {
+		return failure
+	}
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q is joining, and does not know the cluster version yet", w.env.Self.Name)
+}
+
 // SubmitQuery implements session.Handler.
 func (w wiring) SubmitQuery(request *wire.Request, done func(*wire.Response)) {
-	if failure := w.CheckReady(); failure != nil {
+	if failure := w.CheckClusterVersion(); failure != nil {
 		w.env.Clock.Schedule(0, func() { done(&wire.Response{Error: failure}) })
 		return
 	}

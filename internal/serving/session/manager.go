@@ -28,6 +28,8 @@ const versionBits = 48
 type Handler interface {
 	// CheckReady returns why the node serves no client yet, or nil.
 	CheckReady() *wire.Error
+	// CheckClusterVersion is CheckReady, and also fails while the node may not know that the cluster version is finalized.
+	CheckClusterVersion() *wire.Error
 	// ReadReplica implements cache.Sources.ReadReplica.
 	ReadReplica(key string, start cache.Position, endSeq uint64) (*wire.Page, *wire.Fragment)
 	// HasRevivedHomeShard reports whether the home shard of a document is known to have been revived.

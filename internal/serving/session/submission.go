@@ -50,7 +50,8 @@ type submission struct {
 func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
 	failure := m.handler.CheckReady()
 	if failure == nil && request.Residency != nil && !m.env.ClusterVersion.IsFinalized() {
-		failure = wire.NewError(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "%v", m.env.ClusterVersion.CheckFeature("residency"))
+		failure = cmp.Or(m.handler.CheckClusterVersion(),
+			wire.NewError(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "%v", m.env.ClusterVersion.CheckFeature("residency")))
 	}
 	if failure != nil {
 		m.env.Clock.AfterFunc(0, func() { done(&wire.Response{Error: failure}, nil) })
