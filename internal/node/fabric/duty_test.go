@@ -133,7 +133,7 @@ func TestEditTimesNeverFall(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "a")
 	owner := c.findLastOwner()
-	owner.Do(func() { owner.Environment().Clock.SetWallTime(owner.Environment().Clock.WallTime().Add(time.Hour)) })
+	owner.Do(func() { owner.Environment().Clock.SetAgreedTime(owner.Environment().Clock.WallTime().Add(time.Hour)) })
 	c.appendEdits(0, 2, "b")
 	c.moveDocument(4)
 	c.appendEdits(4, 3, "c")
