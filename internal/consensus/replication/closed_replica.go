@@ -296,6 +296,7 @@ func (c *ClosedReplica) AddHeader(chunk *wire.Chunk, node *wire.Node) *wire.Chun
 			AppliedTerm: c.tail.Term, AppliedIndex: c.tail.Index, TruncatedTerm: state.CheckpointTerm, TruncatedIndex: state.CheckpointIndex,
 			FirstIndex: getFirstIndex(state), ControlIndexes: []uint64{c.tail.Index},
 			SettledDuties: state.SettledDuties, SettledGeneration: state.SettledGeneration,
+			UnloggedMark: state.UnloggedMark, SettledArchiveId: state.SettledArchiveId,
 		},
 	}
 }

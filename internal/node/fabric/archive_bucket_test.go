@@ -70,3 +70,14 @@ func TestCopiedBucketIsNotRefilled(t *testing.T) {
 	require.Equal(t, keys, c.Objects.ListKeys())
 	require.Equal(t, []string{"a"}, c.readAtSeq(1))
 }
+
+func TestRepairOfAClosedDocumentUploadsNothing(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Minute)
+	keys, owner := listDocumentKeys(c.Objects), c.findLastOwner()
+	owner.Crash()
+	c.RunFor(5 * time.Minute)
+	require.NotEqual(t, owner, c.findLastOwner())
+	require.Equal(t, keys, listDocumentKeys(c.Objects))
+}
