@@ -96,7 +96,8 @@ func (s *sender) isSpareAppend(message *wire.RaftMessage, recipient *endpoint) b
 	recipientRTT, _ := recipient.peer.RTT()
 	return r.endpoints.hasQuorum(func(voter *endpoint) bool {
 		if voter.peer.IsSelf() {
-			return r.engine.env.Disk.SyncDuration() < recipientRTT
+			// The recipient has to sync too, so it beats only a disk that is unusually slow.
+			return r.engine.env.Disk.SyncDuration() < recipientRTT+lateCommitMargin
 		}
 		rtt, _ := voter.peer.RTT()
 		return rtt < recipientRTT && !voter.peer.IsOverdue() && !voter.peer.IsLossy() && voter.hasAckedInTime

@@ -50,8 +50,14 @@ func TestEditCostsOneRoundTripAndFourMessages(t *testing.T) {
 }
 
 func TestSpareVoterCommitsWhenTheNearestOneStalls(t *testing.T) {
-	c := newCluster(t)
-	c.rttStep = time.Millisecond
+	t.Run("RTTs above a sync", func(t *testing.T) { checkSpareVoter(t, newCluster(t), time.Millisecond) })
+	t.Run("RTTs below a sync", func(t *testing.T) {
+		checkSpareVoter(t, startSites(&cluster{t: t, siteRTT: 200 * time.Microsecond}, 2*sitesPerArea, farRTT), 20*time.Microsecond)
+	})
+}
+
+func checkSpareVoter(t *testing.T, c *cluster, rttStep time.Duration) {
+	c.rttStep = rttStep
 	for clientSeq := range uint64(20) {
 		c.appendEdits(0, clientSeq+1, "a")
 		c.RunFor(time.Second)

@@ -35,6 +35,8 @@ type cluster struct {
 	*testbed.Cluster
 	t    testing.TB
 	seed uint64
+	// siteRTT, unless it is 0, replaces nearRTT.
+	siteRTT time.Duration
 	// rttStep makes the RTTs within an area differ.
 	rttStep time.Duration
 	// replicaCount and maxReplicas are the settings of each node that starts from now on.
@@ -71,7 +73,7 @@ func startSites(c *cluster, siteCount int, areaRTT time.Duration) *cluster {
 		World: world.Config{Seed: cmp.Or(c.seed, 1)}, Sites: testbed.NewSites(2 * sitesPerArea),
 		SiteRTT: func(a, b int) time.Duration {
 			if a/sitesPerArea == b/sitesPerArea {
-				return nearRTT
+				return cmp.Or(c.siteRTT, nearRTT)
 			}
 			return areaRTT
 		},
