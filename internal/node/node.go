@@ -43,6 +43,9 @@ import (
 	"github.com/bivane/fabric/internal/storage"
 )
 
+// maxIdleWorkerCount covers the gateway's tasks that wait for a commit at the same time, on a node that is not busy.
+const maxIdleWorkerCount = 32
+
 // errSuperseded ends a process that must start again, because the cluster has seen a later start of its node.
 var errSuperseded = errors.New("data_dir is older than the last start of this node, so the process starts again")
 
@@ -237,7 +240,7 @@ func (n *node) startFabric(context.Context) (err error) {
 	// A removal must wait until startGateway has read the queue.
 	n.fabric.Operations().SetQueueCounter(func() int { return 1 })
 	n.gate = capacity.NewGate(n.loop.Admission())
-	go n.gate.Tasks.RunResidentWorker()
+	n.gate.Tasks.MaxIdleCount = maxIdleWorkerCount
 	n.clientServer, err = n.listenHTTP("client_listen", n.config.ClientListen, n.config.HasClientTLS(), socket.ListenerConfig{
 		MaxConnections: n.descriptors.clientConnections, Gate: n.gate,
 		OnCountChange: func(delta int) { n.transport.AdjustConnectionLimit(-delta) },

@@ -30,7 +30,7 @@ func (f *flusher) addConnections(conns ...*Conn) {
 	f.pending = append(f.pending, conns...)
 	maxWorkers := max(1, runtime.GOMAXPROCS(0)-1) // One processor is left to the event loop.
 	for ; len(f.pending) > f.workerCount*connectionsPerWorker && f.workerCount < maxWorkers; f.workerCount++ {
-		go f.runWorker()
+		f.pending[0].hub.gate.Tasks.Add(f.runWorker)
 	}
 }
 

@@ -5,27 +5,20 @@ import (
 	"sync"
 )
 
-// TaskQueue runs tasks that usually do not block, on as few goroutines as possible and on none while it is
-// idle. A task that blocks delays no other. The zero value is empty.
+// TaskQueue runs tasks that usually do not block, on as few goroutines as possible.
+// A task that blocks delays no other. The zero value is empty.
 type TaskQueue struct {
+	// MaxIdleCount goroutines wait for later tasks until the process ends, which saves starting one and growing its stack.
+	MaxIdleCount int
+
 	mutex sync.Mutex
 	// tasks[head:] are waiting.
 	tasks []func()
 	head  int
 	// isStarting is set while a goroutine exists that has not taken its first task.
 	isStarting bool
-	// residentWakeup is not nil while the goroutine of RunResidentWorker waits.
-	residentWakeup chan struct{}
-}
-
-// RunResidentWorker makes its goroutine the first worker of each burst, which saves starting one and growing its stack. It never returns.
-func (q *TaskQueue) RunResidentWorker() {
-	for wakeup := make(chan struct{}, 1); ; q.runWorker() {
-		q.mutex.Lock()
-		q.residentWakeup = wakeup
-		q.mutex.Unlock()
-		<-wakeup
-	}
+	// idleWorkers has the channel on which each idle goroutine waits, the most recent last.
+	idleWorkers []chan struct{}
 }
 
 // Add queues task, and does not block.
@@ -47,19 +40,36 @@ func (q *TaskQueue) startWorker() {
 	if q.isStarting || q.head == len(q.tasks) {
 		return
 	}
-	if q.isStarting = true; q.residentWakeup == nil {
-		go q.runWorker()
+	q.isStarting = true
+	if last := len(q.idleWorkers) - 1; last >= 0 {
+		q.idleWorkers[last] <- struct{}{}
+		q.idleWorkers = q.idleWorkers[:last]
 	} else {
-		q.residentWakeup <- struct{}{}
-		q.residentWakeup = nil
+		go q.runWorker()
 	}
 }
 
 func (q *TaskQueue) runWorker() {
 	growStack(0)
-	for task := q.takeTask(true); task != nil; task = q.takeTask(false) {
-		task()
+	for wakeup := make(chan struct{}, 1); ; <-wakeup {
+		for task := q.takeTask(true); task != nil; task = q.takeTask(false) {
+			task()
+		}
+		if !q.addIdleWorker(wakeup) {
+			return
+		}
 	}
+}
+
+// addIdleWorker returns false if the worker must exit.
+func (q *TaskQueue) addIdleWorker(wakeup chan struct{}) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.idleWorkers) >= q.MaxIdleCount {
+		return false
+	}
+	q.idleWorkers = append(q.idleWorkers, wakeup)
+	return true
 }
 
 // takeTask leaves a runnable successor if tasks remain, which runs if the caller blocks or a processor is idle.

@@ -27,9 +27,8 @@ func TestTasksThatBlockDelayNoOtherAndLeaveNoGoroutine(t *testing.T) {
 	})
 }
 
-func TestTaskThatBlocksTheResidentWorkerDelaysNoOther(*testing.T) {
-	var tasks nonblocking.TaskQueue
-	go tasks.RunResidentWorker()
+func TestTaskThatBlocksAReusedWorkerDelaysNoOther(*testing.T) {
+	tasks := nonblocking.TaskQueue{MaxIdleCount: 1}
 	for range 1000 {
 		released, finished := make(chan struct{}), make(chan struct{})
 		tasks.Add(func() {

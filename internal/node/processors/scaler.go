@@ -20,7 +20,7 @@ const (
 	idleInterval   = 5 * time.Second
 
 	// These are fractions of one core. Below minUtilization the saving is smaller than the cost of sampling.
-	minUtilization, maxUtilization = 0.02, 0.7
+	minUtilization, maxUtilization = 0.01, 0.7
 	// maxHeapGrowth is the fraction of the heap's growth toward its goal at which a collection is near. The runtime starts
 	// one at 0.95 if the process allocates slowly, and runtime.GOMAXPROCS then blocks until that collection has ended.
 	maxHeapGrowth = 0.88
