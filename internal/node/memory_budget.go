@@ -18,6 +18,8 @@ const (
 	// minGarbagePercent is the headroom that the collector keeps even above the budget. Without any, it
 	// would run all the time, and slow down the work that frees memory.
 	minGarbagePercent = 25
+	// The buffers of large documents have no pointers, and cost a collection nothing. So they need at most this headroom.
+	maxBufferGarbageBytes = 24 << 20
 )
 
 // memoryBudget keeps the process within memory_mb. It makes the collector run more often near the limit,
@@ -45,10 +47,11 @@ func startMemoryBudget(controller *admission.Controller, runtimeBytes int) *memo
 
 // handleCollection runs after each collection, as the cleanup of an object that nothing references.
 func (b *memoryBudget) handleCollection() {
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	runtimemetrics.Read(samples)
 	liveBytes := int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-	debug.SetMemoryLimit(int64(max(b.runtimeBytes*limitPercent/100, liveBytes+liveBytes*minGarbagePercent/100)))
+	garbageBytes := min(liveBytes*minGarbagePercent/100, int(samples[2].Value.Uint64())*minGarbagePercent/100+maxBufferGarbageBytes)
+	debug.SetMemoryLimit(int64(max(b.runtimeBytes*limitPercent/100, liveBytes+garbageBytes)))
 	b.adjustHeadroom()
 	b.admission.SetMemory(b.runtimeBytes*livePercent/100, liveBytes)
 	b.hasCollected.Store(true)

@@ -37,3 +37,17 @@ The first three succeed as before. In the last row, four of six requests are ref
 ## Still open
 
 A snapshot crosses a link, the cache and a response as one buffer, so a refused one has been sent in vain. With half the default budget, concurrent snapshots near the size limit exceeded it by 7% in one of two runs.
+
+## Large writes at 512 MB
+
+Six clients at a time wrote eight snapshots of 120 MiB, half of them through the owner and half through another site. Each figure is the owner's peak RSS in one run with `memory_mb = 512`.
+
+| build | MiB |
+|---|---|
+| Before | 521, 522 |
+| A second collection before each large buffer of the event loop, which was dropped | 516, 564 |
+| An upload reserves its old buffer too while it copies that | 545, 498 |
+| The same without huge pages, which we had suspected | 564, 517 |
+| And the collector's least headroom counts only the memory that it scans, plus 24 MiB | 473, 473, 471 |
+
+With 380 MiB live, mostly in buffers, the headroom of 25% had raised the runtime's limit above the budget.
