@@ -54,3 +54,7 @@ showed the listing, which took half of the node's CPU time. When the 10,000 y-we
 `bivane-bench overload presence --clients 10000` repeats the burst, with `--interface yjs` for y-websocket.
 With one processor, the typist's p99 over 10 s was 15 and 17 ms beside native viewers, against 14 and 11 without them. y-websocket clients echo every state, and took 0.93 cores with a p99 of 44 ms.
 A room's rate now falls with the node's delay, which gave 0.44 and 0.73 cores, and 33 and 36 ms. That still misses the goal of 10 ms above normal.
+
+A timeline of the typist's slow acks, with the node pinned to one core, put nearly all of them in the 0.8 s in which the 10,000 states arrive, and in one garbage collection of 0.2 s after it.
+Applying 128 changes at a time with a yield between them, and slices of 64 KiB at least 1 ms apart, gave a p99 of 26, 35 and 35 ms against 35, 35 and 41, with 11 to 14 when idle. That was not kept.
+The collection alone delays about 1% of the acks by 20 ms on one processor, so the goal needs fewer allocations for each state, or a second processor.
