@@ -32,11 +32,19 @@ The cost is that a planned restart during an outage writes to each home shard wh
 
 A disk that was copied while its node ran looks like one after a power failure, so nothing here applies. A document with a replica on the absent node must wait: that replica may be the only other one with an acknowledged edit.
 
-A home shard has five voters, so four answers could do. They do within one configuration, if candidates and owners discard the support of a boot that has ended. They do not across a move, which the model shows
-(`fewer answers`): A, B and E move the shard while C and D are cut off, A and B return on old disks, and E is absent. The four see exactly what a power failure shows, and form a second shard.
-The fault model allows old disks on two former voters, so this was not built. `destroy-and-restart` therefore still waits for `remove --lost`, which comes 7 s after its restart.
+A home shard has five voters, so four answers can do (rules 14 to 16). In `destroy-and-restart`, 90% of the documents were writable after 2.8 s, and the rest after 9.0 to 9.6, because their shards waited for `remove --lost`.
 
-| Not tried | Cost |
+Four answers alone are unsafe across a move. A, B and E move the shard while C and D are cut off, A and B return on old disks, and E is absent. The four see exactly what a power failure shows, and form a second shard.
+Nothing that a survey asks can tell the two apart, so the move has to prevent it.
+
+| Design | Outcome |
 |---|---|
-| A move of a home shard needs four of its five old voters | A shard with two voters down is not repaired. If a third of the sites are cut off, that is a third of the shards |
-| A move with three pins those three as voters, until one of the other two has learned of it or is removed | The configuration has to track that, and Raft has to discard support. It delays only the repair of a third failure, so it is the design to model next |
+| A move needs four of its five old voters | Safe, but a shard with two voters down is not repaired. If a third of the sites are cut off, that is a third of the shards |
+| A move with three pins those three, until a fourth knows or is removed | Built. It delays only the repair of a third failure, and a drain. The owner asks the absent two only when it needs to, so no timer runs |
+| A document reads four of its shard's voters, and the shard stays down | The same counterexample, if the document has moved too |
+| The recovering voter raises every term instead of rule 16 | The absent voter may be a candidate of any higher term, and hold a forgotten vote |
+
+Each clause has an ablation in `model/recovery/absent_voter.go`, with a counterexample of 4 to 10 steps. "One omitted and one lost" first seemed safe, because the lost voter stayed a member in that scope and so used up the fault bound.
+The model's bound exempted a removed node that keeps running with a stale log. Rule 15 counts a removed voter as informed, so it needs the documented bound, in which that node counts.
+
+A configuration of release 0.3.0 may have been left by three voters without a record. Rule 14 therefore applies only to a configuration with a guard, which an owner adds after the finalization.

@@ -34,7 +34,7 @@ func parseScope(text string) (bounds scope) {
 		"exceed-token-bound": &bounds.exceedsTokenBound, "exceed-removal-bound": &bounds.exemptsEarlyRemoval,
 		"upgrade": &bounds.startsInFirstRelease, "early-tokens": &bounds.offersTokensEarly,
 		"strict-shard-bound": &bounds.hasStrictShardBound, "closes": &bounds.allowsClosing, "branches": &bounds.restoresBranches,
-		"adopts":       &bounds.allowsAdoption,
+		"adopts": &bounds.allowsAdoption, "guarded": &bounds.isGuarded,
 		"removed-runs": &bounds.keepsRemovedRunning, "foreign-holders": &bounds.allowsForeignHolders, "intents": &bounds.allowsIntents,
 	}
 	sets := map[string]*nodeSet{"cloned": &bounds.clonedNode, "same-node": &bounds.colocated, "same-domain": &bounds.sameDomain, "slow": &bounds.slowAskers}
@@ -233,5 +233,5 @@ func listExperiments() (experiments []experiment) {
 		return []experiment{*custom}
 	}
 	return slices.Concat(experiments, listProcessExperiments(), listQuarantineExperiments(), listRestartExperiments(), listFingerprintExperiments(), listClosedMoveExperiments(),
-		listAdoptionExperiments(), listLastBootExperiments())
+		listAdoptionExperiments(), listLastBootExperiments(), listAbsentVoterExperiments())
 }

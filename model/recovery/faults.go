@@ -235,6 +235,10 @@ func (m *model) clearRepairedDamage(s *state) {
 			if m.isShard && n.isDeclaredLost && !m.exemptsEarlyRemoval {
 				n.removalIndex = max(n.removalIndex, s.getIndex(n.last))
 			}
+			// Rule 20 needs the documented bound, in which a removed node counts for as long as it runs.
+			if m.isGuarded && n.isDeclaredLost {
+				n.removalIndex = unlimited
+			}
 		case current.members.containsNode(subject):
 			n.isDamaged = n.isRemoved || n.isDamaged && (!s.isIntact(subject) || !s.containsEntry(n.last, s.committed)) ||
 				m.hasDetailedRaft && n.replicaID != s.getReplicaID(s.committed, subject)

@@ -36,6 +36,7 @@ func (m *model) learnBoots(s *state, sent fences, sender, receiver int, isRelaye
 		// Of two processes of one node, the one that started earlier may supersede the other.
 		if subject != receiver && (isRelayed && boot > r.knownBoots[subject] || subject == sender && boot != r.knownBoots[subject]) {
 			r.previousBoots[subject], r.knownBoots[subject] = r.knownBoots[subject]+1, boot
+			m.discardSupport(r, subject)
 		}
 	}
 }

@@ -86,6 +86,9 @@ func (m *model) checkLiveness(s *state) violation {
 	if upToDate == current.members && m.isBlockedAfterFullStop(s, voters) {
 		return blockedAfterFullStop
 	}
+	if upToDate == current.members && m.isBlockedAfterPowerFailure(s, voters) {
+		return blockedAfterCrashes
+	}
 	for failed := range voters.iterateNodes {
 		survivors := current.members &^ makeSingleton(failed)
 		if survivors&^upToDate != 0 {

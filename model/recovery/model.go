@@ -35,6 +35,11 @@ type rules struct {
 	trustsIntactNonHolders                                                                                       bool
 	extraUnconfirmedCount                                                                                        int
 
+	// Each of these breaks one clause of rules 19 to 21, which apply to a guarded shard.
+	omitsBesideLostVoter, omitsDespitePendingMove, omitsMoveGuard, forgetsDebt bool
+	keepsVotesOfEndedBoot, keepsAcksOfEndedBoot                                bool
+	extraOmittedCount                                                          int
+
 	// Each of these weakens or replaces one clause of the final rules.
 	registersAfterJoint, exemptsSingleReplacement                                             bool
 	acceptsOneIntactAnswer, ignoresMinimumForIntact, alwaysReadsHomeShard                     bool
@@ -76,6 +81,8 @@ type scope struct {
 	plan []nodeSet
 	// isShard makes the group a home shard, which has no home shard of its own.
 	isShard bool
+	// isGuarded enables rules 19 to 21 for a home shard. With terms it needs bootLimit.
+	isGuarded bool
 	// hasDetailedRaft replaces the atomic commit step with terms, votes and single appends.
 	hasDetailedRaft bool
 	// concurrentSurveyLimit is 0 if a survey is one step. Otherwise each answer is a step.
@@ -142,6 +149,7 @@ const (
 	blockedAfterHeal     violation = "blocked after heal"
 	blockedInRegion      violation = "blocked in cut-off region"
 	blockedAfterFullStop violation = "blocked after a stop of all nodes"
+	blockedAfterCrashes  violation = "blocked after a power failure"
 	blockedAfterStop     violation = "blocked after planned restart"
 )
 

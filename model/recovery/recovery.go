@@ -215,7 +215,11 @@ func (m *model) hasRequiredAnswers(s *state, asker int) bool {
 	if m.clonedNode.containsNode(asker) && s.entries[current.newest].kind == kindSettled && current.lost == 0 {
 		return (required &^ current.answered).countNodes() <= m.missingAnswerLimit
 	}
-	return required&^current.answered == 0
+	omitted := required &^ current.answered
+	if current.fenced == current.newest {
+		omitted |= current.omitted
+	}
+	return omitted == 0 || m.mayOmitAnswers(s, asker, omitted)
 }
 
 // needsSecondRound is rule 3. In a survey that is one step, a second round would get the same answers.
@@ -290,7 +294,7 @@ func (m *model) concludeSurvey(s *state, asker int) string {
 	}
 	if m.needsSecondRound(s, asker) {
 		*current = survey{
-			newest: current.newest, fenced: current.newest, answered: makeSingleton(asker),
+			newest: current.newest, fenced: current.newest, answered: makeSingleton(asker), omitted: m.listRequiredPeers(s, asker) &^ current.answered,
 			pendingJointParent: current.pendingJointParent, intended: current.intended, restarted: current.restarted,
 		}
 		return "%n starts another round"
@@ -421,7 +425,7 @@ func (m *model) emitAtomicSurveys(s *state, asker int, senderRecord entryID) {
 			m.endStep(label)
 		}
 		// With fewer peers, only a token or a newer configuration can give another result.
-		if peers == others && !hasLearnedRecord && s.nodes[asker].token == 0 && !m.acceptsQuorumOfAnswers && m.missingAnswerLimit == 0 {
+		if peers == others && !hasLearnedRecord && s.nodes[asker].token == 0 && !m.acceptsQuorumOfAnswers && m.missingAnswerLimit == 0 && !m.isGuarded {
 			return
 		}
 	}
@@ -454,7 +458,7 @@ func (m *model) emitSurveySteps(s *state, asker int) {
 	}
 	if format := m.concludeSurvey(m.beginStep(s), asker); format != "" {
 		m.endStep(step{format: format, node: asker, set: current.answered &^ makeSingleton(asker)})
-	} else if unanswered == 0 {
+	} else if unanswered == 0 || current.omitted != 0 {
 		m.beginStep(s).nodes[asker].survey = survey{}
 		m.endStep(step{format: "%n abandons its survey", node: asker})
 	}

@@ -55,6 +55,10 @@ type Handler interface {
 	CountUnpublished() int
 	// PublishRecords sends the committed records of updates to their one home shard.
 	PublishRecords(updates []*wire.KeyedRecord, done func(isCommitted bool))
+	// IsRemoved reports whether node has been removed from the cluster.
+	IsRemoved(node *wire.Node) bool
+	// InformFormerVoters calls done, in a later event, once an unaware voter in the guard of configuration knows of its move.
+	InformFormerVoters(key string, configuration *wire.Configuration, done func())
 	// CheckCapacity returns why this node takes no more replicas, or nil.
 	CheckCapacity() error
 	// IsDrainingOrFull reports whether this node refuses even the replicas that it has admitted.
@@ -116,6 +120,8 @@ type Migrator struct {
 	preemptorCounts map[*replication.Replica]int
 	// replacementCounts counts the calls of ReplaceMove since an owned group's last completed move.
 	replacementCounts map[*replication.Replica][admission.ClassCount]int
+	// releasedGuards holds the index of an owned home shard's guard once its voters need no longer stay.
+	releasedGuards map[*replication.Replica]uint64
 	// outbound holds the running transfers of each owned group.
 	outbound map[*replication.Replica][]*sender
 	// inbound holds the unfinished imports by the ID of their last transfer.
@@ -165,8 +171,8 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 		waiters: map[*replication.Replica][]*host.Timer{}, inboundByKey: map[string]*receiver{}, relays: map[uint64]*relay{},
 		preemptorCounts: map[*replication.Replica]int{}, replacementCounts: map[*replication.Replica][admission.ClassCount]int{},
 		ingress: newThrottle(env, bytesPerSecond), egress: newThrottle(env, bytesPerSecond), disk: diskBudget{spareBytes: math.MaxInt64},
-		sizeRefusals: sizeRefusals, reservations: newReservationBatcher(env),
 		memberBatches: map[uint64]*memberBatch{}, lastBatchTimes: map[*link.Peer]time.Duration{},
+		sizeRefusals: sizeRefusals, reservations: newReservationBatcher(env), releasedGuards: map[*replication.Replica]uint64{},
 	}
 }
 
@@ -205,7 +211,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 		done(ErrBusy)
 		return
 	}
-	if isOptional(plan.Priority) && m.links.GetPeer(plan.Voters[0]).IsBusy() {
+	if isOptional(plan.Priority) && m.links.GetPeer(plan.Voters[0]).IsBusy() || !m.admitShardMove(replica, plan.Voters) {
 		done(ErrBusy)
 		return
 	}
@@ -270,6 +276,12 @@ func (m *Migrator) hasUnavailableLearner(replica *replication.Replica, voters []
 
 func (m *move) isObsolete() bool { return m != nil && m.plan.IsObsolete != nil && m.plan.IsObsolete() }
 
+func (m *move) markDecided() {
+	if m != nil {
+		m.isDecided = true
+	}
+}
+
 func (m *move) reportRegistrationWait() {
 	if m != nil && m.plan.OnRegistrationWait != nil {
 		m.plan.OnRegistrationWait()
@@ -283,6 +295,7 @@ func (m *Migrator) HandleOwnershipStop(replica *replication.Replica) {
 		m.outbound[replica][0].stopTransfer()
 	}
 	delete(m.replacementCounts, replica)
+	delete(m.releasedGuards, replica)
 	m.endMove(replica, ErrAbandoned)
 }
 

@@ -27,6 +27,8 @@ func (m *Migrator) HandleOwnerChange(replica *replication.Replica) {
 			m.endMove(replica, ErrPreempted)
 		} else if own != nil && own.isProposed {
 			m.endMove(replica, ErrAbandoned)
+		} else if own == nil {
+			m.guardShard(replica)
 		}
 	case location.IsJoint(configuration):
 		// The old owner commits this, so that the new one is elected by its own nearby voters. If
@@ -67,9 +69,11 @@ func (m *Migrator) promoteLearners(replica *replication.Replica, own *move) {
 		own.reportRegistrationWait()
 		return
 	}
-	if own != nil {
-		own.isDecided = true
+	if replica.Configuration().ShardGuard != nil {
+		m.enterGuardedJoint(replica, own)
+		return
 	}
+	own.markDecided()
 	replica.ProposeConfiguration(enterJoint, nil)
 }
 

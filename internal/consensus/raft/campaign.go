@@ -35,6 +35,15 @@ func (c *campaign) mayGrant(voter *wire.Member) bool {
 	return !slices.Contains(c.rejectedIDs, voter.ReplicaId)
 }
 
+// CountsOn reports whether a vote of voterID, or its acknowledgement of an uncommitted entry, could still complete a quorum.
+func (c *Core) CountsOn(voterID uint64) bool {
+	if c.leader != nil {
+		progress := c.leader.FindProgress(voterID)
+		return progress != nil && progress.flow.Match > c.state.Commit
+	}
+	return c.role == RoleCandidate && slices.Contains(c.campaign.grantedIDs, voterID)
+}
+
 // StartPreVote asks the voters whether they would elect the replica. If a quorum would, the vote follows.
 func (c *Core) StartPreVote() {
 	if c.canCampaign() {

@@ -12,9 +12,12 @@ const maxDetachedCount = 16 * location.ShardCount
 
 // concludeFullSurvey follows the last answer of a round, and a read of the home shard.
 func (s *survey) concludeFullSurvey(required round) {
-	answered := s.collectAnswered(required)
+	answered, mayOmit := s.collectAnswered(required), s.mayOmitVoter(required)
+	if !mayOmit && len(s.listOmittedIDs(required)) > 0 {
+		s.repeated = nil // A first round that has omitted a voter does not count.
+	}
 	switch {
-	case len(answered) < len(required):
+	case len(answered) < len(required) && !mayOmit:
 		if s.retryNumber != s.retryCount {
 			// The silent member may have returned since its query failed, and the pass for that skips a running survey.
 			s.retryNumber, s.round, s.firstRound, s.repeated = s.retryCount, nil, nil, nil

@@ -27,7 +27,9 @@ type endpoint struct {
 	queuedEvent linkEvent
 	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
 	absentBootID uint64
-	stall        stall
+	// responderBootID is the boot to which the member's vote or progress applies, or 0. Only a home shard uses it.
+	responderBootID uint64
+	stall           stall
 	// spareQueue is set if it may hold an append for the member.
 	spareQueue *spareQueue
 }
@@ -153,6 +155,8 @@ type MemberStatus struct {
 	NeedsState bool
 	// IsCurrent is set if the member has state and every entry has been sent to it.
 	IsCurrent bool
+	// MatchIndex is the last index that the member has acknowledged in this term.
+	MatchIndex uint64
 }
 
 // MemberStatus returns the owner's view of the member replicaID.
@@ -160,6 +164,7 @@ func (r *Replica) MemberStatus(replicaID uint64) MemberStatus {
 	member := r.endpoints.findByID(replicaID)
 	status := MemberStatus{Peer: member.peer, IsLost: member.isLost(), IsDraining: member.isDraining}
 	if progress := r.findProgress(replicaID); progress != nil {
+		status.MatchIndex = progress.MatchIndex()
 		status.NeedsState = progress.Phase() == raft.PhaseAwaitingState
 		status.IsCurrent = progress.Phase() == raft.PhasePipelining && progress.NextIndex() > r.log.Last().Index
 	}

@@ -132,6 +132,8 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 	if !isResponse {
 		replica.markUsed()
 		replica.isBackground = message.IsBackground && !replica.hasServed
+	} else if location.IsShardKey(key) && !replica.admitResponse(replica.endpoints.findByID(message.From)) {
+		return
 	}
 	switch messageType := raftpb.MessageType(message.Type); {
 	case raft.IsElectionMessage(messageType):

@@ -106,6 +106,9 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 		e.retransmitter.monitorLeader(replica)
 		if member := replica.endpoints.findByID(query.AskerId); member != nil {
 			member.stall = stall{}
+			if query.Recovering {
+				member.responderBootID = asker.BootID() // NeedsNewTerm has found that its progress still holds.
+			}
 		}
 	}
 	return report

@@ -32,6 +32,9 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	next.Index = r.log.Last().Index
 	next.NextReplicaId = request.NextReplicaId
 	next.TargetOwnerId = 0
+	if next.ShardGuard != nil {
+		next.ShardGuard = &wire.ShardGuard{}
+	}
 	next.Members = []*wire.Member{{ReplicaId: r.ID(), Node: e.env.Self, BootId: e.env.BootID}}
 
 	state := r.state

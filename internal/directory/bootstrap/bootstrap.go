@@ -131,9 +131,11 @@ func (i *Initializer) prepareShards(sites, unreachable []*overlay.Site) {
 		}
 		choice := &wire.InitialShards{}
 		for index, key := range shardKeys {
-			choice.Shards = append(choice.Shards, &wire.KeyedRecord{
-				Key: key, Record: location.NewRecord(i.Env.NewID(), members[:shardSizes[index]]),
-			})
+			record := location.NewRecord(i.Env.NewID(), members[:shardSizes[index]])
+			if !i.StartsUnfinalized {
+				record.Configuration.ShardGuard = &wire.ShardGuard{}
+			}
+			choice.Shards = append(choice.Shards, &wire.KeyedRecord{Key: key, Record: record})
 			members = members[shardSizes[index]:]
 		}
 		clusterID := i.Env.NewID()

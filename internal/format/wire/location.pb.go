@@ -277,6 +277,8 @@ type Configuration struct {
 	Lineage []uint64 `protobuf:"fixed64,18,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	// In a home shard with a lineage: the lowest generation that it gives to a new history.
 	MinDocumentGeneration uint64 `protobuf:"varint,19,opt,name=min_document_generation,json=minDocumentGeneration,proto3" json:"min_document_generation,omitempty"`
+	// Only a home shard has one, from cluster version 5.
+	ShardGuard *ShardGuard `protobuf:"bytes,400,opt,name=shard_guard,json=shardGuard,proto3" json:"shard_guard,omitempty"`
 	// If not empty, every member is on a node with this label. It never changes, and needs cluster version 5.
 	Residency     string `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -432,11 +434,81 @@ func (x *Configuration) GetMinDocumentGeneration() uint64 {
 	return 0
 }
 
+func (x *Configuration) GetShardGuard() *ShardGuard {
+	if x != nil {
+		return x.ShardGuard
+	}
+	return nil
+}
+
 func (x *Configuration) GetResidency() string {
 	if x != nil {
 		return x.Residency
 	}
 	return ""
+}
+
+// ShardGuard marks a home shard that may recover without one voter. Its fields are empty unless only three voters know of a move.
+type ShardGuard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those three, which stay voters until one of unaware knows too, or is removed.
+	PinnedIds []uint64  `protobuf:"varint,1,rep,packed,name=pinned_ids,json=pinnedIds,proto3" json:"pinned_ids,omitempty"`
+	Unaware   []*Member `protobuf:"bytes,2,rep,name=unaware,proto3" json:"unaware,omitempty"`
+	// The index of that move's first configuration.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardGuard) Reset() {
+	*x = ShardGuard{}
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardGuard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardGuard) ProtoMessage() {}
+
+func (x *ShardGuard) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardGuard.ProtoReflect.Descriptor instead.
+func (*ShardGuard) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardGuard) GetPinnedIds() []uint64 {
+	if x != nil {
+		return x.PinnedIds
+	}
+	return nil
+}
+
+func (x *ShardGuard) GetUnaware() []*Member {
+	if x != nil {
+		return x.Unaware
+	}
+	return nil
+}
+
+func (x *ShardGuard) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 // Record is a location record. It is immutable, and its version is
@@ -452,7 +524,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +536,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +549,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Record) GetEpoch() uint64 {
@@ -520,7 +592,7 @@ type KeyedRecord struct {
 
 func (x *KeyedRecord) Reset() {
 	*x = KeyedRecord{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +604,7 @@ func (x *KeyedRecord) String() string {
 func (*KeyedRecord) ProtoMessage() {}
 
 func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +617,7 @@ func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRecord.ProtoReflect.Descriptor instead.
 func (*KeyedRecord) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeyedRecord) GetKey() string {
@@ -602,7 +674,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +686,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +699,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lookup) GetSearchNeighbours() bool {
@@ -661,7 +733,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +745,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +758,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LookupResult) GetRecord() *Record {
@@ -736,7 +808,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +820,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +833,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hint) GetRecord() *Record {
@@ -795,7 +867,7 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\x12,\n" +
-	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\xbc\x05\n" +
+	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\xfa\x05\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
@@ -818,8 +890,16 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"request_id\x18\x10 \x01(\x06R\trequestId\x12,\n" +
 	"\x12replaced_group_ids\x18\x11 \x03(\x06R\x10replacedGroupIds\x12\x18\n" +
 	"\alineage\x18\x12 \x03(\x06R\alineage\x126\n" +
-	"\x17min_document_generation\x18\x13 \x01(\x04R\x15minDocumentGeneration\x12\x1d\n" +
-	"\tresidency\x18\xf4\x03 \x01(\tR\tresidency\"~\n" +
+	"\x17min_document_generation\x18\x13 \x01(\x04R\x15minDocumentGeneration\x12<\n" +
+	"\vshard_guard\x18\x90\x03 \x01(\v2\x1a.bivane.wire.v1.ShardGuardR\n" +
+	"shardGuard\x12\x1d\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tR\tresidency\"s\n" +
+	"\n" +
+	"ShardGuard\x12\x1d\n" +
+	"\n" +
+	"pinned_ids\x18\x01 \x03(\x04R\tpinnedIds\x120\n" +
+	"\aunaware\x18\x02 \x03(\v2\x16.bivane.wire.v1.MemberR\aunaware\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"~\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12C\n" +
@@ -864,17 +944,18 @@ func file_bivane_wire_v1_location_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_location_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_wire_v1_location_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_bivane_wire_v1_location_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_bivane_wire_v1_location_proto_goTypes = []any{
 	(Role)(0),             // 0: bivane.wire.v1.Role
 	(*Node)(nil),          // 1: bivane.wire.v1.Node
 	(*Member)(nil),        // 2: bivane.wire.v1.Member
 	(*Configuration)(nil), // 3: bivane.wire.v1.Configuration
-	(*Record)(nil),        // 4: bivane.wire.v1.Record
-	(*KeyedRecord)(nil),   // 5: bivane.wire.v1.KeyedRecord
-	(*Lookup)(nil),        // 6: bivane.wire.v1.Lookup
-	(*LookupResult)(nil),  // 7: bivane.wire.v1.LookupResult
-	(*Hint)(nil),          // 8: bivane.wire.v1.Hint
+	(*ShardGuard)(nil),    // 4: bivane.wire.v1.ShardGuard
+	(*Record)(nil),        // 5: bivane.wire.v1.Record
+	(*KeyedRecord)(nil),   // 6: bivane.wire.v1.KeyedRecord
+	(*Lookup)(nil),        // 7: bivane.wire.v1.Lookup
+	(*LookupResult)(nil),  // 8: bivane.wire.v1.LookupResult
+	(*Hint)(nil),          // 9: bivane.wire.v1.Hint
 }
 var file_bivane_wire_v1_location_proto_depIdxs = []int32{
 	1,  // 0: bivane.wire.v1.Member.node:type_name -> bivane.wire.v1.Node
@@ -882,18 +963,20 @@ var file_bivane_wire_v1_location_proto_depIdxs = []int32{
 	2,  // 2: bivane.wire.v1.Configuration.members:type_name -> bivane.wire.v1.Member
 	1,  // 3: bivane.wire.v1.Configuration.former_owners:type_name -> bivane.wire.v1.Node
 	1,  // 4: bivane.wire.v1.Configuration.copy_holders:type_name -> bivane.wire.v1.Node
-	3,  // 5: bivane.wire.v1.Record.configuration:type_name -> bivane.wire.v1.Configuration
-	4,  // 6: bivane.wire.v1.KeyedRecord.record:type_name -> bivane.wire.v1.Record
-	4,  // 7: bivane.wire.v1.LookupResult.record:type_name -> bivane.wire.v1.Record
-	4,  // 8: bivane.wire.v1.LookupResult.shard_record:type_name -> bivane.wire.v1.Record
-	5,  // 9: bivane.wire.v1.LookupResult.adjacent_shards:type_name -> bivane.wire.v1.KeyedRecord
-	4,  // 10: bivane.wire.v1.LookupResult.unregistered:type_name -> bivane.wire.v1.Record
-	4,  // 11: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 5: bivane.wire.v1.Configuration.shard_guard:type_name -> bivane.wire.v1.ShardGuard
+	2,  // 6: bivane.wire.v1.ShardGuard.unaware:type_name -> bivane.wire.v1.Member
+	3,  // 7: bivane.wire.v1.Record.configuration:type_name -> bivane.wire.v1.Configuration
+	5,  // 8: bivane.wire.v1.KeyedRecord.record:type_name -> bivane.wire.v1.Record
+	5,  // 9: bivane.wire.v1.LookupResult.record:type_name -> bivane.wire.v1.Record
+	5,  // 10: bivane.wire.v1.LookupResult.shard_record:type_name -> bivane.wire.v1.Record
+	6,  // 11: bivane.wire.v1.LookupResult.adjacent_shards:type_name -> bivane.wire.v1.KeyedRecord
+	5,  // 12: bivane.wire.v1.LookupResult.unregistered:type_name -> bivane.wire.v1.Record
+	5,  // 13: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_location_proto_init() }
@@ -907,7 +990,7 @@ func file_bivane_wire_v1_location_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_location_proto_rawDesc), len(file_bivane_wire_v1_location_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

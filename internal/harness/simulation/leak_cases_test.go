@@ -39,9 +39,9 @@ func TestHomeShardReplicaFindsItsRemovalAfterAllFormerVotersAreLost(t *testing.T
 }
 
 // The stale replicas hold each request for about a second, and one of them answers the lookups at the
-// shard's ring position. Only a search of other sites finds the current voters.
+// shard's ring position. Only a search of other sites finds the current voters. Three voters can leave only an unguarded shard.
 func TestStaleHomeShardReplicasFindTheirRemovalAlthoughAttemptsFailSlowly(t *testing.T) {
-	s := newScript(t)
+	s := newScript(t, startUnfinalized)
 	former := s.listShardVoters()
 	s.machines[former[0].Index].extraRTT = 150 * time.Millisecond
 	stale := getFabric(former[0]).Engine().Catalog().FindRecord(scriptShardKey)

@@ -61,9 +61,9 @@ func TestHomeShardReplicaQueriesItsMembersTwice(t *testing.T) {
 }
 
 // Of the former voters, two have missed the move, two have old disks and one has an empty disk. Only
-// the cluster state of the last one tells of the move.
+// the cluster state of the last one tells of the move. Rule 15 forbids such a move to a guarded shard.
 func TestFormerHomeShardVoterStaysBelowGossipedIndex(t *testing.T) {
-	s := newScript(t)
+	s := newScript(t, startUnfinalized)
 	former, next := s.listShardVoters(), s.getNodes("CDEFG")
 	rollBacks := []func(){s.copyDisk(former[0].Self.Site), s.copyDisk(former[1].Self.Site)}
 	healLagging := s.partitionSites(joinSites(former[3:]...), anySite)

@@ -232,6 +232,7 @@ func (f *Fabric) updateLocalState() {
 func (f *Fabric) handleFinalization() {
 	f.duties.ReviewPolicies()
 	f.archive.ReviewClusterState()
+	f.migrator.GuardOwnedShards()
 }
 
 func (f *Fabric) isFull() bool { return f.isDiskLow || f.hasMaxReplicas() }

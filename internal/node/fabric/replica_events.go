@@ -176,6 +176,14 @@ func (w wiring) HandleUnload(key string, state *wire.ReplicaState) {
 // DescribeUpgradeDelay implements recovery.Handler.
 func (w wiring) DescribeUpgradeDelay(key string) string { return w.upgrade.DescribeDelay(key) }
 
+// IsRemoved implements migration.Handler.
+func (w wiring) IsRemoved(node *wire.Node) bool { return w.membership.IsLost(node) }
+
+// InformFormerVoters implements migration.Handler.
+func (w wiring) InformFormerVoters(key string, configuration *wire.Configuration, done func()) {
+	w.recovery.InformFormerVoters(key, configuration, done)
+}
+
 // IsRegistrationStalled implements migration.Handler.
 func (w wiring) IsRegistrationStalled(key string) bool { return w.directory.IsRegistrationStalled(key) }
 

@@ -64,11 +64,20 @@ func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 	}
 	candidates := b.monitor.GetGroup(key).configurations[max(0, replica.configurationCount-1):]
 	for _, configuration := range candidates {
-		if !slices.ContainsFunc(configuration.Members, isMissing) {
+		if !slices.ContainsFunc(configuration.Members, isMissing) || b.mayOmitVoter(configuration, replica) {
 			return
 		}
 	}
 	if len(candidates) > 0 && !b.mayLackSyncedKeys(key) {
 		b.monitor.reportf("I8 recovery without every voter", "%s recovered %s with reports from %v", b.node, key, replica.reporters)
 	}
+}
+
+// mayOmitVoter reports whether configuration is that of a guarded home shard of five, of which only one has not answered.
+// Unlike a resumption, such a recovery is still held to everything that was committed before the boot.
+func (b *bootHistory) mayOmitVoter(configuration *wire.Configuration, replica *replicaHistory) bool {
+	silent := slices.DeleteFunc(slices.Clone(configuration.Members), func(member *wire.Member) bool {
+		return member.Node.Name == b.env.Self.Name || slices.Contains(replica.reporters, member.Node.Name)
+	})
+	return configuration.ShardGuard != nil && !location.IsMoving(configuration) && len(configuration.Members) == 5 && len(silent) == 1
 }
