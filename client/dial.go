@@ -80,6 +80,16 @@ func (c *Client) dialOptionalNode(ctx context.Context, baseURL, query string) (*
 	return conn, err
 }
 
+// dialNearerNode is dialOptionalNode for a return, which a loaded node postpones.
+func (c *Client) dialNearerNode(ctx context.Context, baseURL, query string) (*connection, error) {
+	conn, err := c.dialOptionalNode(ctx, baseURL, query)
+	if err == nil && conn.hello.GetIsLoaded() {
+		conn.stream.Close()
+		return nil, fmt.Errorf("connect to %s: the node is recovering, busy or nearly full", baseURL)
+	}
+	return conn, err
+}
+
 // parseOverload returns the error that an HTTP response with the status 429 stands for, and otherwise nil.
 func parseOverload(encoded io.Reader) error {
 	response, err := http.ReadResponse(bufio.NewReader(encoded), nil) //nolint:bodyclose // The dialer closes the connection.

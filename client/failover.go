@@ -258,9 +258,14 @@ func (c *Client) seekNearerSite() {
 	c.stopRace()
 	const maxNearerSites = 3
 	var candidates []candidate
+	var avoidedUntil time.Duration
 	nearerCount := max(0, c.findSite(c.connection))
 	for _, site := range c.sites[:min(nearerCount, maxNearerSites)] {
-		candidates = append(candidates, c.newCandidate(site))
+		// The sites behind one that has sent the Client away wait too, or its clients would gather at the first of them.
+		avoidedUntil = max(avoidedUntil, c.avoidedUntil[site.Name])
+		nearer := c.newCandidate(site)
+		nearer.retryAt = avoidedUntil
+		candidates = append(candidates, nearer)
 	}
 	candidates = append(candidates, c.listDocumentCandidates()...)
 	interval := c.config.ReturnInterval << min(max(0, c.unstableCount-1), maxReturnDoublings)
@@ -270,7 +275,7 @@ func (c *Client) seekNearerSite() {
 		delay /= 8
 	}
 	if nearerCount > 0 {
-		delay = max(delay, c.getAvoidanceDelay())
+		delay = max(delay, candidates[0].retryAt-readClock())
 	}
 	c.startRace(racePlan{candidates: candidates, cause: errNearerSite, delay: delay, probeInterval: interval})
 }

@@ -234,7 +234,7 @@ func (c *Client) dialForRace(ctx context.Context, r *race, baseURL string, timeo
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if r.probeInterval > 0 {
-		return c.dialOptionalNode(ctx, baseURL, r.query)
+		return c.dialNearerNode(ctx, baseURL, r.query)
 	}
 	if r.preference == nil || !slices.Contains(r.preference.urls, baseURL) {
 		return c.dialNode(ctx, baseURL, r.query)

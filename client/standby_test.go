@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,4 +114,34 @@ func TestWatchedNodeEndsAtAFailover(t *testing.T) {
 	baseURL, _, err = c.WatchNode(newContext(t))
 	require.NoError(t, err)
 	require.Equal(t, cluster.nodes["london"].URL, baseURL)
+}
+
+func TestClientLeavesANodeThatHasRefusedAnotherConnection(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, gateway.Config{}, "paris", "london")
+	c, connects := cluster.newClient(client.Config{})
+	waitForSite(t, connects, "paris")
+	c.ReportRefusal(cluster.nodes["london"].URL)
+	c.ReportRefusal(cluster.nodes["paris"].URL)
+	waitForSite(t, connects, "london")
+}
+
+func TestClientReturnsOnlyToANodeThatHasRecovered(t *testing.T) {
+	t.Parallel()
+	var isRecovering atomic.Bool
+	cluster := startCluster(t, gateway.Config{IsRecovering: isRecovering.Load}, "paris", "london")
+	refusals := make(chan error, 1)
+	c, connects := cluster.newClient(client.Config{ReturnInterval: 20 * time.Millisecond, OnDialError: func(err error) {
+		select {
+		case refusals <- err:
+		default:
+		}
+	}})
+	waitForSite(t, connects, "paris")
+	isRecovering.Store(true)
+	c.ReportRefusal(cluster.nodes["paris"].URL)
+	waitForSite(t, connects, "london")
+	require.ErrorContains(t, receiveValue(t, refusals), "recovering")
+	isRecovering.Store(false)
+	waitForSite(t, connects, "paris")
 }

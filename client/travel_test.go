@@ -172,6 +172,22 @@ func TestClientAvoidsBusySiteForTheTimeThatItAsks(t *testing.T) {
 	})
 }
 
+func TestClientThatANeighbourHasSentAwayStillReturnsToItsOwnSite(t *testing.T) {
+	runAtHome(t, 10, 1, func(t *testing.T, network *gridNetwork, _ *client.Client, session *client.Session) {
+		network.applyChange(func() {
+			network.generation = 1
+			network.decideDial = func(site string) dialOutcome { return map[string]dialOutcome{homeSite: reset}[site] }
+		})
+		neighbour := appendEdit(t, session, "x").EntrySite
+		sendFrame(network.nodeEnds[neighbour], &protocol.ServerMessage{Body: &protocol.ServerMessage_AvoidSiteMs{AvoidSiteMs: 900_000}})
+		time.Sleep(time.Second)
+		require.NotContains(t, []string{homeSite, neighbour}, appendEdit(t, session, "x").EntrySite)
+		network.applyChange(func() { network.decideDial = decideAlways(served) })
+		time.Sleep(time.Minute)
+		require.Equal(t, homeSite, appendEdit(t, session, "x").EntrySite)
+	})
+}
+
 func TestFindNearestURL(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		url, err := client.FindNearestURL(t.Context(), client.Config{URLs: []string{"http://0-0"}, Dial: newGridNetwork(homePosition, 40, 1).dialSite})

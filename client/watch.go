@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/internal/standby"
+	"github.com/bivane/fabric/client/protocol"
 )
 
 // minCheckInterval lets a typist cause one ping for every other keystroke at most.
@@ -20,6 +21,16 @@ func (c *Client) CheckNode() {
 		conn.sendPing()
 		conn.isPingAwaited = true
 		conn.timer.Reset(conn.rtt + pingRepeatDelay)
+	}
+}
+
+// ReportRefusal makes the Client leave the node at baseURL, if it still uses that. Call it when a connection to the
+// URL of WatchNode fails in its handshake, because a node that is full keeps the connections that it has.
+func (c *Client) ReportRefusal(baseURL string) {
+	c.mutex.Lock()
+	defer c.unlock()
+	if conn := c.connection; conn != nil && conn.baseURL == baseURL {
+		c.avoidNode(conn, protocol.NewError(protocol.CodeOverloaded, "the node at %s has refused another connection", baseURL))
 	}
 }
 

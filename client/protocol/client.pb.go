@@ -811,6 +811,8 @@ type Hello struct {
 	IsSlow *bool `protobuf:"varint,260,opt,name=is_slow,json=isSlow,proto3,oneof" json:"is_slow,omitempty"`
 	// Present if the node knows Standby, and true if it has the capacity for one.
 	AcceptsStandby *bool `protobuf:"varint,320,opt,name=accepts_standby,json=acceptsStandby,proto3,oneof" json:"accepts_standby,omitempty"`
+	// The node is recovering from a start, is nearly full, or its work waits. A client that works at another site returns later.
+	IsLoaded *bool `protobuf:"varint,400,opt,name=is_loaded,json=isLoaded,proto3,oneof" json:"is_loaded,omitempty"`
 	// The node takes Broadcast.
 	HasBroadcast  *bool `protobuf:"varint,540,opt,name=has_broadcast,json=hasBroadcast,proto3,oneof" json:"has_broadcast,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -913,6 +915,13 @@ func (x *Hello) GetIsSlow() bool {
 func (x *Hello) GetAcceptsStandby() bool {
 	if x != nil && x.AcceptsStandby != nil {
 		return *x.AcceptsStandby
+	}
+	return false
+}
+
+func (x *Hello) GetIsLoaded() bool {
+	if x != nil && x.IsLoaded != nil {
+		return *x.IsLoaded
 	}
 	return false
 }
@@ -4513,7 +4522,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\vin_progress\x18\xe0\x03 \x01(\v2\x1c.bivane.client.v1.InProgressH\x00R\n" +
 	"inProgress\x12<\n" +
 	"\tbroadcast\x18\x9c\x04 \x01(\v2\x1b.bivane.client.v1.BroadcastH\x00R\tbroadcastB\x06\n" +
-	"\x04body\"\xa5\x04\n" +
+	"\x04body\"\xd6\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12,\n" +
@@ -4527,15 +4536,18 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\fhas_yjs_sync\x18\r \x01(\bH\x03R\n" +
 	"hasYjsSync\x88\x01\x01\x12\x1d\n" +
 	"\ais_slow\x18\x84\x02 \x01(\bH\x04R\x06isSlow\x88\x01\x01\x12-\n" +
-	"\x0faccepts_standby\x18\xc0\x02 \x01(\bH\x05R\x0eacceptsStandby\x88\x01\x01\x12)\n" +
-	"\rhas_broadcast\x18\x9c\x04 \x01(\bH\x06R\fhasBroadcast\x88\x01\x01B\v\n" +
+	"\x0faccepts_standby\x18\xc0\x02 \x01(\bH\x05R\x0eacceptsStandby\x88\x01\x01\x12!\n" +
+	"\tis_loaded\x18\x90\x03 \x01(\bH\x06R\bisLoaded\x88\x01\x01\x12)\n" +
+	"\rhas_broadcast\x18\x9c\x04 \x01(\bH\aR\fhasBroadcast\x88\x01\x01B\v\n" +
 	"\t_site_mapB\r\n" +
 	"\v_network_idB\x18\n" +
 	"\x16_has_provisional_sitesB\x0f\n" +
 	"\r_has_yjs_syncB\n" +
 	"\n" +
 	"\b_is_slowB\x12\n" +
-	"\x10_accepts_standbyB\x10\n" +
+	"\x10_accepts_standbyB\f\n" +
+	"\n" +
+	"_is_loadedB\x10\n" +
 	"\x0e_has_broadcast\"1\n" +
 	"\aStandby\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +

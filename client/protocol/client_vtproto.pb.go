@@ -425,6 +425,10 @@ func (m *Hello) CloneVT() *Hello {
 		tmpVal := *rhs
 		r.AcceptsStandby = &tmpVal
 	}
+	if rhs := m.IsLoaded; rhs != nil {
+		tmpVal := *rhs
+		r.IsLoaded = &tmpVal
+	}
 	if rhs := m.HasBroadcast; rhs != nil {
 		tmpVal := *rhs
 		r.HasBroadcast = &tmpVal
@@ -2466,6 +2470,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x21
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.IsLoaded != nil {
+		i--
+		if *m.IsLoaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AcceptsStandby != nil {
 		i--
@@ -6136,6 +6152,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.AcceptsStandby != nil {
 		n += 3
 	}
+	if m.IsLoaded != nil {
+		n += 3
+	}
 	if m.HasBroadcast != nil {
 		n += 3
 	}
@@ -9136,6 +9155,27 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.AcceptsStandby = &b
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsLoaded = &b
 		case 540:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasBroadcast", wireType)

@@ -59,6 +59,8 @@ type Config struct {
 	CheckHealth func() *wire.Error
 	// IsSlowerThanSite reports that the site's other nodes would serve clients faster. It may be nil.
 	IsSlowerThanSite func() bool
+	// IsRecovering reports that some replicas have not recovered since the node's start. It may be nil.
+	IsRecovering func() bool
 	// HealthChanges receives a value after the result of CheckHealth or IsSlowerThanSite has changed.
 	HealthChanges <-chan struct{}
 	// IsSpilled reports whether the client that has drawn the random ticket should use another site.
@@ -131,6 +133,7 @@ func New(config Config) (*Gateway, error) {
 		Yjs: g.compaction, YjsMerger: g.compaction, OpenYjsSession: g.yjs.OpenSession, IsSpilled: config.IsSpilled, IsSlow: config.IsSlowerThanSite,
 		Watcher:        config.Watcher,
 		Downloads:      downloads,
+		IsRecovering:   config.IsRecovering,
 		ClusterVersion: config.ClusterVersion,
 	})
 	registerStandbyMetric(config.Registerer, g.native.CountStandbys)

@@ -309,6 +309,7 @@ func (n *node) startGateway(context.Context) error {
 		CheckAccess: n.access.clientRefusal.Load, CheckHealth: n.state.clientRefusal.Load, HealthChanges: n.state.healthChanges,
 		Watcher:          standbyWatcher{n},
 		IsSlowerThanSite: n.state.isSlowerThanSite.Load,
+		IsRecovering:     func() bool { return n.state.readinessRefusal.Load() == refusalRecovering },
 		Verifier:         n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},
 		Logger: n.logger, Registerer: n.metrics.registry, YjsQueue: queue, ClusterVersion: &n.env.ClusterVersion,

@@ -53,6 +53,8 @@ type Config struct {
 	Sites      *discovery.Catalog
 	// IsSlow, unless it is nil, sets protocol.Hello.IsSlow.
 	IsSlow func() bool
+	// IsRecovering, unless it is nil, reports that some of the node's replicas have not recovered since its start.
+	IsRecovering func() bool
 	// CheckHealth returns why clients should use another node, or nil.
 	CheckHealth func() *protocol.Error
 	// IsSpilled, unless it is nil, reports whether the client that has drawn ticket should use another site.
@@ -139,6 +141,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if h.config.IsSlow != nil && h.config.IsSlow() {
 		hello.IsSlow = new(true)
+	}
+	if h.isLoaded() {
+		hello.IsLoaded = new(true)
 	}
 	if h.config.Watcher != nil {
 		hello.AcceptsStandby = new(h.hasStandbyCapacity())

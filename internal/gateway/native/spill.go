@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
@@ -14,7 +16,17 @@ const (
 	departureDuration = 500 * time.Millisecond
 	// The clients of a site that stays busy return to it after a random time between these.
 	minAvoidDuration, maxAvoidDuration = time.Minute, 10 * time.Minute
+	// A recovery that lasts longer than maxRecoveryDuration waits for another node, and uses little CPU time.
+	maxRecoveryDuration = time.Minute
+	// minLoadedOccupancy leaves connections for the y-websocket sockets of the clients that the node has.
+	minLoadedOccupancy = 0.9
 )
+
+// isLoaded paces the clients that return to a site: each costs an open and a move, and has a working connection meanwhile.
+func (h *Handler) isLoaded() bool {
+	isRecovering := h.config.IsRecovering != nil && h.config.IsRecovering() && time.Since(h.startedAt) < maxRecoveryDuration
+	return isRecovering || h.config.Gate.GetDelay(admission.Read) >= timeouts.BusyDelay || h.config.Hub.GetOccupancy() >= minLoadedOccupancy
+}
 
 // spillState belongs to the reader of a connection.
 type spillState struct {

@@ -53,8 +53,8 @@ export class Connection {
   liveness?: LivenessMonitor;
   /** See LivenessTarget.handleSilence. */
   onSilence?: (signal: AbortSignal) => void;
-  /** The node has called a token expired that is not, so another node should replace it. */
-  onWrongClock?: (reason: BivaneError) => void;
+  /** The node has refused a token that is valid or another socket, so another node should replace it. */
+  onRefusal?: (reason: BivaneError) => void;
   onOverduePing?: (silenceMs: number) => void;
   onNetworkChange?: () => void;
   readonly throttle = new RequestThrottle();

@@ -238,8 +238,8 @@ export class Connector {
         () => {},
       );
     };
-    connection.onWrongClock = (reason) => {
-      connection.onWrongClock = undefined;
+    connection.onRefusal = (reason) => {
+      connection.onRefusal = undefined;
       this.ranking.recordFailure(connection.url, reason.code);
       replaceConnection(this.dialWithRetries({ firstCount: 1 }, connection.signal), reason);
     };

@@ -45,12 +45,22 @@ export async function waitForNearerSite(
     if (hasNetworkChanged ?? locator?.isSearchDue) nearer = await locator?.checkLocation(current);
     if (current.throttle.wasRecentlyBusy) continue;
     for (const site of listBetterSites(current, ranking)) {
-      nearer ??= await dialSite(site, ranking, PROBE_TIMEOUT_MS, current.signal).catch(
-        () => undefined,
-      );
+      nearer ??= await dialUnlessLoaded(site, ranking, current.signal);
     }
   }
   return nearer;
+}
+
+/** A node that is recovering, busy or nearly full postpones the clients that return to it. */
+async function dialUnlessLoaded(
+  site: Site,
+  ranking: SiteRanking,
+  signal: AbortSignal,
+): Promise<Connection | undefined> {
+  const connection = await dialSite(site, ranking, PROBE_TIMEOUT_MS, signal).catch(() => undefined);
+  if (!connection?.hello.isLoaded) return connection;
+  connection.close();
+  return undefined;
 }
 
 /**
@@ -93,7 +103,9 @@ function listBetterSites(current: Connection, ranking: SiteRanking): Site[] {
   const index = ranking.findSiteIndex(current.url, current.hello.site);
   const site = ranking.sites[index];
   if (!site) return [];
-  const count = ranking.isAvoidingAnySite ? 0 : Math.min(index, MAX_PREFERRED_SITE_COUNT);
+  // The sites behind one that has sent the client away wait too, or its clients would gather at the first of them.
+  const avoidedIndex = ranking.sites.findIndex((other) => ranking.isAvoided(other));
+  const count = Math.min(index, MAX_PREFERRED_SITE_COUNT, avoidedIndex < 0 ? index : avoidedIndex);
   const url = site.urls.length > 1 && ranking.findDocumentUrl(site);
   const documentNodes = url && url !== current.url ? [{ ...site, urls: [url] }] : [];
   return [...ranking.sites.slice(0, count), ...documentNodes];

@@ -62,8 +62,9 @@ export class SiteRanking {
     public documentId?: string,
   ) {}
 
-  get isAvoidingAnySite(): boolean {
-    return performance.now() < Math.max(...this.returnTimes.values());
+  /** Reports whether `site` has sent the client away, for a time that has not ended. */
+  isAvoided(site: Site): boolean {
+    return performance.now() < (this.returnTimes.get(site.name) ?? 0);
   }
 
   /** Returns the index in `sites` of the site with the node `url` or with `name`, or -1. */
@@ -182,8 +183,7 @@ export class SiteRanking {
 
   /** Reports whether `site` has a node that has not failed recently, and has not sent the client away. */
   isUsable(site: Site): boolean {
-    const isAvoided = performance.now() < (this.returnTimes.get(site.name) ?? 0);
-    return !isAvoided && this.selectUrl(site) !== undefined;
+    return !this.isAvoided(site) && this.selectUrl(site) !== undefined;
   }
 
   hasFailed(url: string): boolean {

@@ -41,7 +41,7 @@ export async function fetchToken(
 export function disputeExpiry(connection: Connection, token: string, error: unknown): void {
   if (hasErrorCode(error, "token_expired") && 1000 * Number(readClaims(token).exp) > Date.now()) {
     const message = `${connection.url} has refused a token that is not expired`;
-    connection.onWrongClock?.(createRetryableError("node_clock_wrong", message, error));
+    connection.onRefusal?.(createRetryableError("node_clock_wrong", message, error));
   }
 }
 

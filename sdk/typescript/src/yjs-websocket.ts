@@ -2,7 +2,7 @@ import { createWebSocket } from "#platform";
 import { raceAbort, sleep } from "./async.ts";
 import type { Connection } from "./connection.ts";
 import type { Connector } from "./connector.ts";
-import { BivaneError } from "./errors.ts";
+import { BivaneError, createRetryableError } from "./errors.ts";
 
 /** Captures the path and the query of either protocol. */
 const URL_PATTERN = /\/\/[^/]*(?:\/.*?)??(\/yjs\/.*|\/hocuspocus\/?(?:\?.*)?)$/s;
@@ -44,6 +44,7 @@ export class FollowingWebSocket {
 
   /** Between two nodes this is undefined or connecting, while `readyState` stays OPEN: Hocuspocus would queue its messages. */
   private socket?: WebSocket;
+  private hasSocketOpened = false;
   private readonly isHocuspocus: boolean;
   private handshakeTimer?: ReturnType<typeof setTimeout>;
   private gapTimer?: ReturnType<typeof setTimeout>;
@@ -120,7 +121,12 @@ export class FollowingWebSocket {
       }
       // The client's own connection may be about to end for the same reason.
       await raceAbort(connection.measureRtt(), this.controller.signal);
-      if (status && !connection.closeReason) return status;
+      if (!status || connection.closeReason) continue;
+      // A node that is full keeps the connections that it has, so the client would never leave it.
+      const message = `${connection.url} has refused the socket of a provider`;
+      if (!this.hasSocketOpened)
+        connection.onRefusal?.(createRetryableError("overloaded", message));
+      return status;
     }
   }
 
@@ -144,6 +150,7 @@ export class FollowingWebSocket {
   ): Promise<CloseStatus | "timeout" | undefined> {
     const socket = createWebSocket(connection.url.replace(/^http/, "ws") + path, this.protocols);
     this.socket = socket;
+    this.hasSocketOpened = false;
     socket.binaryType = "arraybuffer";
     socket.onerror = () => {}; // A close follows.
     socket.onmessage = (event) => this.onmessage?.(event);
@@ -152,6 +159,7 @@ export class FollowingWebSocket {
       clearTimeout(this.gapTimer);
       this.gapTimer = undefined;
       this.readyState = this.OPEN;
+      this.hasSocketOpened = true;
       this.onopen?.(event);
     };
     const closed = new Promise<CloseStatus | "timeout">((resolve) => {

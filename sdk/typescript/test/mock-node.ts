@@ -19,6 +19,7 @@ export class MockNode {
   sites: protocol.Site[] = [];
   /** Returns the answers to a message other than Ping. */
   answerMessage: (message: protocol.ClientMessage) => Partial<protocol.ServerMessage>[] = () => [];
+  isLoaded = false;
   readonly opens: protocol.Open[] = [];
   private readonly httpServer = createServer((_, response) =>
     response.writeHead(200, { "Access-Control-Allow-Origin": "*" }).end(),
@@ -49,7 +50,8 @@ export class MockNode {
   private handleConnection(socket: WebSocket): void {
     const send = (...messages: protocol.ServerMessage[]) =>
       socket.send(protocol.ServerFrame.encode({ messages }).finish());
-    const hello = { site: this.name, node: this.name, sites: this.sites, limits: LIMITS };
+    const { name, sites, isLoaded } = this;
+    const hello = { site: name, node: name, sites, limits: LIMITS, isLoaded };
     // A search estimates RTTs from handshakes, so a distant node's must be slow too.
     setTimeout(() => send({ id: 0, hello }), 2 * this.pongDelayMs);
     socket.on("message", (data: Buffer) => {

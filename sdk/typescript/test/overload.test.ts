@@ -95,6 +95,41 @@ test("a client avoids a site for as long as it asks", async () => {
   expect(performance.now() - startedAt).toBeGreaterThan(OBSERVATION_MS);
 });
 
+test("a client returns to a site only once that is not loaded", async () => {
+  const { node, client, send } = await openSession();
+  let attemptCount = 0;
+  node.isLoaded = true;
+  node.server.on("connection", () => attemptCount++);
+  send({ id: 0, avoidSiteMs: 1 });
+  await expect.poll(() => attemptCount).toBeGreaterThan(2);
+  expect(client.endpoint?.site).toBe("london");
+  node.isLoaded = false;
+  await expect.poll(() => client.endpoint?.site).toBe("paris");
+});
+
+test("a client that a neighbour has sent away still returns to its own site", async () => {
+  const nodes = await Promise.all(
+    ["paris", "london", "dublin"].map((name) => MockNode.start(name)),
+  );
+  const [home, neighbour] = nodes as [MockNode, MockNode];
+  home.server.options.verifyClient = () => false;
+  neighbour.answerMessage = () => [{ avoidSiteMs: 600_000 }];
+  const sites = nodes.map((node) => node.describeSite());
+  const client = createClient({ sites, returnIntervalMs: 50 });
+  client.open("notes");
+  await expect.poll(() => client.endpoint?.site).toBe("dublin");
+  home.server.options.verifyClient = undefined;
+  await expect.poll(() => client.endpoint?.site).toBe("paris");
+});
+
+test("a client leaves a node that refuses the socket of its y-websocket provider", async () => {
+  const { node, client } = await openSession();
+  node.server.options.verifyClient = () => false;
+  const socket = new (client.createYjsWebSocketClass())("ws://ignored/yjs/notes");
+  await new Promise((resolve) => (socket.onclose = resolve));
+  await expect.poll(() => client.endpoint?.site).toBe("london");
+});
+
 test("an edit carries the seq that its session knew, and already_applied confirms it", async () => {
   const { client, session, received, send } = await openSession();
   const ack = session.append(new Uint8Array());

@@ -26,6 +26,8 @@ const (
 // calls findNearestUrl again. It starts over after yjsSiteCount sites.
 const yjsAttemptsPerSite, yjsSiteCount = 2, 4
 
+var errYjsHandshake = errors.New("the handshake of y-websocket has failed")
+
 // yjsClient is the part of a member that behaves as the npm package y-websocket. The document's mutex guards it.
 type yjsClient struct {
 	member *member
@@ -100,6 +102,9 @@ func (c *yjsClient) runSocket(ctx context.Context, path *connection, failureCoun
 		}
 		// After a close, the wrapper pings the node to find out whether its client stays there.
 		if err = c.runConnection(connected, path, baseURL, runLocked); isTerminalClose(err) || sleepFor(connected, path.siteRTT) && connected.Err() == nil {
+			if errors.Is(err, errYjsHandshake) {
+				path.getClient().ReportRefusal(baseURL)
+			}
 			return err
 		}
 	}
@@ -115,7 +120,7 @@ func (c *yjsClient) runConnection(ctx context.Context, path *connection, baseURL
 	})
 	socket, err := path.dialYjsSocket(ctx, baseURL, c.member.document.plan.ID)
 	if err != nil {
-		return err
+		return errors.Join(errYjsHandshake, err)
 	}
 	runLocked(func(time.Duration) {
 		c.socket = socket

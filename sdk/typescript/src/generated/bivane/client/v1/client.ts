@@ -167,6 +167,10 @@ export interface Hello {
   acceptsStandby?:
     | boolean
     | undefined;
+  /** The node is recovering from a start, is nearly full, or its work waits. A client that works at another site returns later. */
+  isLoaded?:
+    | boolean
+    | undefined;
   /** The node takes Broadcast. */
   hasBroadcast?: boolean | undefined;
 }
@@ -1397,6 +1401,7 @@ function createBaseHello(): Hello {
     hasYjsSync: undefined,
     isSlow: undefined,
     acceptsStandby: undefined,
+    isLoaded: undefined,
     hasBroadcast: undefined,
   };
 }
@@ -1432,6 +1437,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.acceptsStandby !== undefined) {
       writer.uint32(2560).bool(message.acceptsStandby);
+    }
+    if (message.isLoaded !== undefined) {
+      writer.uint32(3200).bool(message.isLoaded);
     }
     if (message.hasBroadcast !== undefined) {
       writer.uint32(4320).bool(message.hasBroadcast);
@@ -1530,6 +1538,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.acceptsStandby = reader.bool();
+            continue;
+          }
+          case 400: {
+            if (tag !== 3200) {
+              break;
+            }
+
+            message.isLoaded = reader.bool();
             continue;
           }
           case 540: {
