@@ -212,14 +212,15 @@ func TestStatusCountsADocumentThatWaitsForItsHomeShard(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "first")
 	voters, shardKey := c.listRankedReplicas(), location.HomeShardKey(location.DocumentKey(documentID))
-	absent := c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *world.Node) bool {
-		return !slices.Contains(voters, node) && node != c.getOperatorNode() && getFabric(node).Engine().Catalog().FindState(shardKey) != nil
-	})]
+	// A home shard recovers without one voter, but not without two.
+	absent := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool {
+		return slices.Contains(voters, node) || node == c.getOperatorNode() || getFabric(node).Engine().Catalog().FindState(shardKey) == nil
+	})[:2]
 	for _, node := range c.Nodes() {
 		node.CutPower()
 	}
 	for _, node := range c.Nodes() {
-		if node != absent {
+		if !slices.Contains(absent, node) {
 			node.Start()
 		}
 	}
