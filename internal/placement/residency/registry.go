@@ -7,7 +7,7 @@ package residency
 import (
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync/atomic" //nolint:depguard // The gateway reads one flag for each socket, without a turn of the event loop.
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
