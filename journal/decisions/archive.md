@@ -40,6 +40,7 @@ A snapshot erased the edits that it replaced, with their authors. A backup file 
 - The audit first compared edit times with its own clock. That is wrong under its clock faults of an hour, so it checks only that times do not decrease and that a time selects the right version.
 - An archiver with a fast clock would have expired history early. It skips its sweep while its peers' clocks disagree with its own.
 - The size of a move omitted the replaced edits that wait for the archive, and a gateway did not count a large version while its fragments arrived.
+- The batched repair of closed documents dropped the archive's mark, so each repaired document was uploaded again.
 - A read at a time missed an edit that had its time but was not committed yet, so two reads of one time could differ. It now waits for the accepted edits.
 
 ## Limits that remain

@@ -24,6 +24,8 @@ Placement followed the editors to any site. Nothing could keep a document in one
 ## Failures
 
 - Two paths built a new request for a creation and dropped its residency: the relay of a restore, and an HTTP append that runs as a job. Both created unlabelled documents, and the tests that search for the content found them.
+- A label's entry had the site as its key and the failure domain as its value. At seed 533 a node with a wrong failure domain replaced it, and creations were refused for good. The key now has both.
+- A new node has the cluster's ID a round trip before its version, and answered `upgrade_pending` meanwhile (seed 15). That answer is now retryable until the node has joined.
 - The bench wrote `labels` into each node's file, which earlier releases refuse, so it could not compare them. It now sets the variable.
 
 ## Tests

@@ -45,6 +45,10 @@ func (c *cluster) listLabels(name string, site geography.Site) []string {
 
 func hasLabel(node *world.Node) bool { return len(node.Labels) > 0 }
 
+func (c *cluster) hasRemovedLabelledNode() bool {
+	return slices.ContainsFunc(c.Nodes(), func(node *world.Node) bool { return hasLabel(node) && c.machines[node.Index].isRemoved })
+}
+
 // chooseResidency labels two documents in three.
 func (c *cluster) chooseResidency() *wire.Residency {
 	if len(c.config.labelledSites) == 0 || len(c.documents)%3 == 1 {

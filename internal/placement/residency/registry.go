@@ -5,6 +5,7 @@
 package residency
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync/atomic" //nolint:depguard // The gateway reads one flag for each socket, without a turn of the event loop.
@@ -17,7 +18,8 @@ import (
 
 // These entries of the cluster state never change, so all nodes of a site write the same one.
 const (
-	// siteKeyPrefix and "LABEL/SITE" are the key of the failure domain of a site at which a node has had the label.
+	// siteKeyPrefix and "LABEL/SITE/FAILURE_DOMAIN" are the key of the failure domain of a site at which a node has had the label.
+	// A node with a wrong failure domain thus adds an entry, and replaces none.
 	siteKeyPrefix = "label/"
 	// usedKeyPrefix and a label are the key of an empty entry, which precedes the first document with that residency.
 	usedKeyPrefix = "residency/"
@@ -27,7 +29,7 @@ const (
 type Registry struct {
 	env        *host.Environment
 	membership *membership.Membership
-	// sitesByLabel has a wire.Node without a name for each site.
+	// sitesByLabel has a wire.Node without a name for each entry, in the order of the sites.
 	sitesByLabel       map[string][]*wire.Node
 	hasForeignDocument atomic.Bool
 }
@@ -39,7 +41,8 @@ func NewRegistry(env *host.Environment, links *link.Manager, members *membership
 	r.addEntries(members.ListEntries(usedKeyPrefix))
 	links.SubscribeState(r.addEntries)
 	for _, label := range env.Labels {
-		members.MergeEntries(&wire.ClusterEntry{Key: siteKeyPrefix + label + "/" + env.Self.Site, Value: []byte(env.Self.FailureDomain)})
+		key := siteKeyPrefix + label + "/" + env.Self.Site + "/" + env.Self.FailureDomain
+		members.MergeEntries(&wire.ClusterEntry{Key: key, Value: []byte(env.Self.FailureDomain)})
 	}
 	return r
 }
@@ -49,11 +52,17 @@ func (r *Registry) addEntries(entries []*wire.ClusterEntry) {
 		if label, isUsed := strings.CutPrefix(entry.Key, usedKeyPrefix); isUsed && !r.env.SatisfiesResidency(label) {
 			r.hasForeignDocument.Store(true)
 		} else if suffix, isSite := strings.CutPrefix(entry.Key, siteKeyPrefix); isSite {
-			label, name, _ := strings.Cut(suffix, "/")
-			others := slices.DeleteFunc(r.sitesByLabel[label], func(site *wire.Node) bool { return site.Site == name })
-			r.sitesByLabel[label] = append(others, &wire.Node{Site: name, FailureDomain: string(entry.Value)})
+			label, suffix, _ := strings.Cut(suffix, "/")
+			site := &wire.Node{Site: strings.TrimSuffix(suffix, "/"+string(entry.Value)), FailureDomain: string(entry.Value)}
+			if index, isKnown := slices.BinarySearchFunc(r.sitesByLabel[label], site, compareSites); !isKnown {
+				r.sitesByLabel[label] = slices.Insert(r.sitesByLabel[label], index, site)
+			}
 		}
 	}
+}
+
+func compareSites(a, b *wire.Node) int {
+	return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.FailureDomain, b.FailureDomain))
 }
 
 // ListSites returns the names of the sites that are not removed, and at which a node has or had label.
@@ -63,10 +72,10 @@ func (r *Registry) ListSites(label string) (names []string) {
 			names = append(names, site.Site)
 		}
 	}
-	return names
+	return slices.Compact(names)
 }
 
-// CountDomains returns the number of failure domains of ListSites, or limit if that is lower.
+// CountDomains returns the number of failure domains of ListSites, or limit if that is lower. It may include a wrong one.
 func (r *Registry) CountDomains(label string, limit int) int {
 	var domains []string
 	for _, site := range r.sitesByLabel[label] {
