@@ -16,7 +16,7 @@ stored in two failure domains. A model read the source of versions 2.15.3, 3.4.4
 A provider never opens a document again unless its socket reconnects. So a retryable failure closes the whole socket, and a terminal one ends one document.
 
 The first version opened each document on the socket's reader. Residency then added a request to the owner before each open, which would have made the opens of one socket serial, and let one
-unavailable document close the socket. Each channel now joins its room on its own goroutine, with a backlog of 2 MiB for each socket.
+unavailable document close the socket. Each channel now joins its room on its own goroutine, with a backlog of 2 MiB for each socket. In one run from Boston, 100 new European documents on one socket were saved after 0.6 s, and 2,000 after 3.8 s.
 
 ## The counter
 
@@ -42,7 +42,7 @@ provider's insertions. Of 66 closes, 4 were such reconnects. Every counter ended
 - `synced` comes with the server's sync step 2, before the client's offline edits are stored. The content therefore travels as an ordinary update, and an empty step 2 follows the commit.
 - Version 4 does not announce an awareness change that a message has caused, so the room's request for a renewal had no effect. A query for awareness now follows it.
 - `@y/websocket` 4 takes the echo of its update for an ack, and no handshake names the version. Every y-websocket author now gets an echo of up to 1 MiB. An echo that has only IDs was rejected without a trial: it could
-  replace content that is pending at the client. The cost is one more message for each edit, and was not measured.
+  replace content that is pending at the client. It costs one more message for each edit. With 2,000 solo editors at 3,000 edits/s on four cores of a busy machine, three alternating pairs took 505, 518 and 451 µs of node CPU an edit without it, and 476, 525 and 547 µs with it. The noise exceeds the difference.
 - Behind nginx, a provider's handshake can reach a paused node. Without a timeout the library's WebSocket class had not synced after 20 s in two of three runs in Chromium.
 
 ## Broadcasts

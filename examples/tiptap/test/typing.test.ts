@@ -83,17 +83,20 @@ test("an offline page whose cache shows a block that it has replaced is read-onl
   expect(await readStoredXml("outdated")).toBe('<heading level="1">draft saved typed</heading>');
 });
 
-test("a viewer of an empty document does not wait for a save", async () => {
+test("a viewer whose editor changes the document does not wait for a save", async () => {
   const url = cluster.nodes[0]!.client_url;
-  await fetch(`${url}/v1/docs/viewed`, { method: "PUT" });
+  const client = new Client({ urls: [url] });
+  onTestFinished(() => client.close());
+  // Tiptap deletes an element that its schema lacks.
+  await client.updateYDoc("viewed", (doc) => {
+    doc.getXmlFragment("default").push([new Y.XmlElement("paragraph"), new Y.XmlElement("widget")]);
+  });
   const page = await (await createBrowserContext(browser)).newPage();
   const pageUrl = await serveBundle(join(import.meta.dirname, ".."), "main.ts");
   await page.goto(`${pageUrl}?${new URLSearchParams({ url, doc: "viewed", readOnly: "" })}`);
-  await page.getByRole("textbox").click();
   await pollStatus(page).toBe("Read-only");
-  const isSaving = () => {
-    const { isSaved, refusal } = window.example.provider.state;
-    return !isSaved && !refusal;
-  };
-  expect(await page.evaluate(isSaving)).toBe(false);
+  await page.getByRole("textbox").click();
+  const getRefusal = () => window.example.provider.state.refusal?.code;
+  await expect.poll(() => page.evaluate(getRefusal)).toBe("read_only");
+  await pollStatus(page).toBe("Read-only");
 });

@@ -24,10 +24,6 @@ async function openPage(sites: Site[], token: string): Promise<Page> {
     "delete AbortSignal.any; delete URL.canParse; delete URL.parse; delete Promise.withResolvers;",
   );
   await page.goto(await serveBundle(join(import.meta.dirname, "library-page"), "main.ts"));
-  // nginx's default buffers refuse these, which a browser sends to every port of a host.
-  await page.evaluate(() =>
-    [0, 1, 2].forEach((index) => (document.cookie = `c${index}=${"x".repeat(4000)}`)),
-  );
   await page.evaluate(
     ([sites, token, documentId]) => {
       app.token = token;

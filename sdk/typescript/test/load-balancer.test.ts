@@ -61,6 +61,9 @@ test("deploy/nginx.conf serves a site whose nodes advertise only its URL", async
     [`${DOCUMENT_ID}/plain`, LARGE_TEXT_LENGTH] as const,
   );
   expect(snapshotBytes).toBe(LARGE_TEXT_LENGTH);
+  // A browser sends the cookies of a parent domain, and nginx's default buffers refuse 8 KiB of them.
+  const headers = { Cookie: `session=${"x".repeat(12_000)}` };
+  expect((await page.request.get(`${url}/v1/sites`, { headers })).status()).toBe(200);
   const command = ["site", "nearest", "--url", url, "--ca-file", certificatePath];
   expect((await runCommand(cluster.binaryPath, command)).stdout).toBe(`${url}\n`);
 
