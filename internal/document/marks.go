@@ -82,10 +82,10 @@ func (s *Split) findMark(duty wire.Duty) *wire.DutyMark {
 	return cmp.Or(s.unloggedMarks[duty], s.findLoggedMark(duty))
 }
 
-// GetMark returns a copy of the newest mark of duty.
+// GetMark returns the newest mark of duty, which the caller must not change. Only its PendingSinceMs may change later.
 func (s *Split) GetMark(duty wire.Duty) *wire.DutyMark {
 	if mark := s.findMark(duty); mark != nil {
-		return mark.CloneVT()
+		return mark
 	}
 	return &wire.DutyMark{Duty: duty}
 }

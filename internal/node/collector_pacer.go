@@ -18,6 +18,9 @@ const (
 	minHeadroomPercent, maxHeadroomPercent = 50, 200
 	// Saving memory below minHeadroomBytes is not worth a collection.
 	minHeadroomBytes = 24 << 20
+	// A process that uses minSaturatedCores keeps its headroom while it grows beyond minSaturatedBytes. A mass open would
+	// otherwise have 2.4 times as many collections (journal/decisions/mass-opens.md).
+	minSaturatedCores, minSaturatedBytes = 0.8, 128 << 20
 	// minRateInterval is the shortest time over which the allocation rate is measured.
 	minRateInterval = time.Second
 )
@@ -47,9 +50,9 @@ func readCollectorCounters() collectorCounters {
 type collectorPacer struct {
 	mutex sync.Mutex
 	// cycleStart follows the last collection, and rateStart the last measurement of allocationRate.
-	cycleStart, rateStart collectorCounters
-	cycleTime             time.Duration
-	isGrowing             bool
+	cycleStart, rateStart  collectorCounters
+	cycleTime              time.Duration
+	isGrowing, isSaturated bool
 	// allocationRate is in bytes for each nanosecond of CPU time.
 	allocationRate float64
 }
@@ -71,10 +74,11 @@ func (p *collectorPacer) choosePercent(current collectorCounters) int {
 	}
 	if start := p.rateStart; current.readAt.Sub(start.readAt) >= minRateInterval {
 		p.allocationRate = (current.allocatedBytes - start.allocatedBytes) / float64(max(1, current.processTime-start.processTime))
+		p.isSaturated = float64(current.processTime-start.processTime) >= minSaturatedCores*float64(current.readAt.Sub(start.readAt))
 		p.rateStart = current
 	}
 	headroomBytes := float64(minHeadroomBytes)
-	if !p.isGrowing {
+	if !p.isGrowing || p.isSaturated && current.liveBytes >= minSaturatedBytes {
 		headroomBytes = max(headroomBytes, p.allocationRate*float64(p.cycleTime)/collectorShare)
 	}
 	return int(min(max(100*headroomBytes/max(1, current.liveBytes), minHeadroomPercent), maxHeadroomPercent))

@@ -93,8 +93,10 @@ func (p *Placer) HandleEdits(replica *replication.Replica, entrySite string, edi
 		return
 	}
 	t.editCount += len(edits.Edits)
-	switch {
-	case t.recordEdits(entrySite, edits, p.env.Clock.Now()):
+	switch hasChanged := t.recordEdits(entrySite, edits, p.env.Clock.Now()); {
+	case t.editCount == 1 && len(t.entries) == 1 && entrySite == p.env.Self.Site && p.followsEditors():
+		// One local edit justifies no move, and many opens have no other.
+	case hasChanged:
 		t.timer.RunWithin(0)
 	case t.isStable:
 		t.timer.RunWithin(stableReviewInterval)

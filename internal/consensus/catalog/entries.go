@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"strings"
 	"unsafe"
@@ -43,7 +42,7 @@ const (
 	flagMarkedEarlier
 )
 
-const entryBytes = int(unsafe.Sizeof(entry{}))
+const entryBytes = int(unsafe.Sizeof(entry{}) + unsafe.Sizeof(getTag(0)))
 
 func (e *entry) getKey() string { return e.data[:e.keyLength] }
 
@@ -59,37 +58,51 @@ type Cursor struct {
 // one sorted slice, which has about 200 entries at a node with 200,000 replicas.
 type entryTable struct {
 	ranges [location.ShardCount][]entry
+	// tags has the getTag of each entry. They fit the processor's cache, so a search reads only the entry that it finds.
+	tags [location.ShardCount][]uint16
 	// sizeBytes is the memory of the entries and of their data.
 	sizeBytes int
 }
 
 func getRangeIndex(position uint64) int { return int(position / (1 << 64 / location.ShardCount)) }
 
+// getTag returns the 16 bits of position after those of its range.
+func getTag(position uint64) uint16 { return uint16(position * location.ShardCount >> 48) }
+
 // findIndex returns the range of target, and the index in it of the first entry that is not before target.
 func (t *entryTable) findIndex(target Cursor) (entries *[]entry, index int, isFound bool) {
-	entries = &t.ranges[getRangeIndex(target.position)]
-	start, end := findBounds(*entries, target.position)
-	index, isFound = slices.BinarySearchFunc((*entries)[start:end], target, func(e entry, target Cursor) int {
-		if e.position != target.position {
-			return cmp.Compare(e.position, target.position)
+	rangeIndex, tag := getRangeIndex(target.position), getTag(target.position)
+	entries, tags := &t.ranges[rangeIndex], t.tags[rangeIndex]
+	// Positions are hashes, so the proportional index is near.
+	for index = int(tag) * len(tags) >> 16; index > 0 && tags[index-1] >= tag; {
+		index--
+	}
+	for ; index < len(tags) && tags[index] <= tag; index++ {
+		if tags[index] == tag {
+			if order := (*entries)[index].compareTo(target); order >= 0 {
+				return entries, index, order == 0
+			}
 		}
-		return strings.Compare(e.getKey(), target.key)
-	})
-	return entries, start + index, isFound
+	}
+	return entries, index, false
 }
 
-// findBounds returns indexes before which the positions are lower than position, and from which they are higher. Positions are
-// hashes, so it starts at the proportional index, which costs about half the cache misses of a search of the whole range.
-func findBounds(entries []entry, position uint64) (start, end int) {
-	estimate, _ := bits.Mul64(position*location.ShardCount, uint64(len(entries)))
-	start, end = int(estimate), int(estimate)
-	for step := 4; start > 0 && entries[start-1].position >= position; step *= 2 {
-		start = max(0, start-step)
+func (e *entry) compareTo(target Cursor) int {
+	if e.position != target.position {
+		return cmp.Compare(e.position, target.position)
 	}
-	for step := 4; end < len(entries) && entries[end].position <= position; step *= 2 {
-		end = min(len(entries), end+step)
+	return strings.Compare(e.getKey(), target.key)
+}
+
+// sortRanges follows the calls of appendEntry.
+func (t *entryTable) sortRanges() {
+	for rangeIndex, entries := range t.ranges {
+		slices.SortFunc(entries, func(a, b entry) int { return a.compareTo(Cursor{b.position, b.getKey()}) })
+		t.tags[rangeIndex] = make([]uint16, len(entries))
+		for index := range entries {
+			t.tags[rangeIndex][index] = getTag(entries[index].position)
+		}
 	}
-	return start, end
 }
 
 // findEntry returns the entry of key, or nil. The pointer is valid until the next insertion or deletion.
@@ -106,7 +119,8 @@ func (t *entryTable) setData(key string, data []byte) *entry {
 	entries, index, isFound := t.findIndex(Cursor{position, key})
 	if !isFound {
 		*entries = slices.Insert(*entries, index, entry{position: position, keyLength: uint16(len(key))})
-		t.sizeBytes += entryBytes
+		tags := &t.tags[getRangeIndex(position)]
+		*tags, t.sizeBytes = slices.Insert(*tags, index, getTag(position)), t.sizeBytes+entryBytes
 	}
 	stored := &(*entries)[index]
 	t.sizeBytes += len(data) - len(stored.data)
@@ -114,7 +128,7 @@ func (t *entryTable) setData(key string, data []byte) *entry {
 	return stored
 }
 
-// appendEntry adds an entry out of order. The caller sorts the ranges before any lookup.
+// appendEntry adds an entry out of order. sortRanges must precede any lookup.
 func (t *entryTable) appendEntry(added entry) {
 	entries := &t.ranges[getRangeIndex(added.position)]
 	*entries, t.sizeBytes = append(*entries, added), t.sizeBytes+entryBytes+len(added.data)
@@ -122,7 +136,8 @@ func (t *entryTable) appendEntry(added entry) {
 
 func (t *entryTable) deleteEntry(key string) {
 	entries, index, _ := t.findIndex(Cursor{location.Position(key), key})
-	t.sizeBytes -= entryBytes + len((*entries)[index].data)
+	tags := &t.tags[getRangeIndex((*entries)[index].position)]
+	*tags, t.sizeBytes = slices.Delete(*tags, index, index+1), t.sizeBytes-entryBytes-len((*entries)[index].data)
 	if *entries = slices.Delete(*entries, index, index+1); len(*entries) < cap(*entries)/4 {
 		*entries = append([]entry(nil), *entries...)
 	}

@@ -1,10 +1,6 @@
 package catalog
 
 import (
-	"cmp"
-	"slices"
-	"strings"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/bivane/fabric/internal/format/location"
@@ -30,14 +26,7 @@ func (c *Catalog) loadEntries() {
 			index()
 		}
 	}
-	for _, entries := range c.entries.ranges {
-		slices.SortFunc(entries, func(a, b entry) int {
-			if a.position != b.position {
-				return cmp.Compare(a.position, b.position)
-			}
-			return strings.Compare(a.getKey(), b.getKey())
-		})
-	}
+	c.entries.sortRanges()
 }
 
 // readBatch appends the next keys from start on, and their stored states. If hasMore is set, the next batch begins at nextStart.

@@ -64,7 +64,11 @@ func (a *applier) applyEntries() {
 			r.StateMachine().Apply(entry)
 		}
 	}
-	r.dropControlEntries(maxOpenControlCount)
+	if noted := r.state.ControlIndexes; len(noted) > maxControlCount && noted[len(noted)-1] > r.Configuration().Index {
+		r.dropControlEntries(maxOpenControlCount)
+	} else {
+		r.dropControlEntries(maxControlCount)
+	}
 	if a.uncheckpointedBytes >= checkpointBytes {
 		a.writeCheckpoint()
 	}

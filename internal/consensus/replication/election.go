@@ -66,6 +66,13 @@ func (r *Replica) AwaitOwnerForSweep(done func()) {
 	r.election.startAttempt()
 }
 
+// IsExpectedOwner reports whether the replica was the last owner, and nothing is known that would keep it from being the next.
+func (r *Replica) IsExpectedOwner() bool {
+	isCampaigning := r.core.Role() != raft.RoleFollower
+	return r.Record().OwnerId == r.ID() && (r.Record().Epoch == r.Term() || isCampaigning) && r.Configuration().TargetOwnerId == 0 &&
+		!r.election.isUnableToWin() && r.endpoints.hasQuorum((*endpoint).canAnswer)
+}
+
 // HasLiveLeader reports whether the replica leads or follows a leader that is not suspected.
 func (r *Replica) HasLiveLeader() bool {
 	leader := r.endpoints.findByID(r.core.LeaderID())

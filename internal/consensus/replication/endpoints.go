@@ -68,7 +68,11 @@ func (l endpointList) findByID(replicaID uint64) *endpoint {
 
 // updateMembers matches the list to configuration, and keeps the senders that are newer than that.
 func (l *endpointList) updateMembers(links *link.Manager, configuration *wire.Configuration) {
-	updated := make(endpointList, 0, len(configuration.Members))
+	// An empty list is that of a new replica, whose capacity is inline.
+	updated := *l
+	if len(updated) > 0 {
+		updated = make(endpointList, 0, len(configuration.Members))
+	}
 	for _, member := range configuration.Members {
 		known := l.findByID(member.ReplicaId)
 		if known == nil || known.peer.Node().Name != member.Node.Name {

@@ -100,9 +100,10 @@ type Engine struct {
 
 	replicas map[string]*Replica
 	// loaded holds the same replicas in a deterministic order.
-	loaded       []*Replica
-	tails        *tailCache
-	newFollowers newFollowers
+	loaded []*Replica
+	tails  *tailCache
+	// evictionQueue holds the followers to evict at the end of the turn.
+	evictionQueue []*Replica
 	// lastStorageID is 0 until allocateStorageID has drawn the first one.
 	lastStorageID storageID
 	// flushQueue holds the replicas with work for the end of the turn.
@@ -181,6 +182,7 @@ func (e *Engine) Statistics() Statistics {
 // Flush runs the work that replicas batched during this turn, and reports whether there was any.
 func (e *Engine) Flush() bool {
 	e.damage.checkStore()
+	e.evictFollowers()
 	defer e.responses.requestSync()
 	if len(e.flushQueue) == 0 {
 		return false

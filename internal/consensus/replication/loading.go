@@ -66,7 +66,7 @@ func (e *Engine) unloadIdleReplicas() {
 	}
 	if e.unloadCursor > 0 {
 		e.unloadTimer.Reset(pause)
-	} else if e.newFollowers.dropUnloaded(); len(e.loaded) > 0 {
+	} else if len(e.loaded) > 0 {
 		e.unloadTimer.Reset(unloadInterval)
 	}
 }

@@ -113,7 +113,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 			return
 		}
 		if !wasLoaded {
-			e.newFollowers.addReplica(replica)
+			replica.isNewFollower = !replica.state.HasTail && !location.IsShardKey(key)
 		}
 	}
 	if isForged(replica.state, from, message.From) {
@@ -142,5 +142,6 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 		replica.votes.handleOffer(message)
 	default:
 		replica.stepMessage(message)
+		replica.noteEntries(message.Entries)
 	}
 }

@@ -4,41 +4,32 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
-	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// maxNewFollowerCount keeps a follower loaded for an election and an edit at 25,000 opens a second.
-const maxNewFollowerCount = 8192
+// minEvictionCount is the number of loaded replicas, about 20 MB, from which new followers are evicted.
+const minEvictionCount = 8192
 
-// newFollowers bounds the followers that have been loaded for one edit. When many documents are written at once, most get no second
-// edit, and their followers would fill the memory until the owners close them. The oldest is therefore evicted: it is unloaded with
-// its tail in the tailCache, and writes nothing. Its next message loads it like any other replica, and it then stays.
-type newFollowers struct {
-	// queue is in the order of the loads.
-	queue []*Replica
-}
+// When many documents are written at once, most get no second edit, and their followers would fill the memory until the owners
+// close them. A follower that was loaded without a tail is therefore evicted in the turn of its first edit, while the processor's
+// cache still has it: it is unloaded with its tail in the tailCache. Its next message loads it again, and it then stays.
 
-// addReplica takes a replica that a message has just loaded.
-func (f *newFollowers) addReplica(r *Replica) {
-	if r.state.HasTail || location.IsShardKey(r.key) {
-		return
-	}
-	if f.queue = append(f.queue, r); len(f.queue) > maxNewFollowerCount {
-		f.takeOldest().tryEvict()
+// noteEntries takes the entries of a message that the replica has handled.
+func (r *Replica) noteEntries(entries []*wire.Entry) {
+	if r.isNewFollower && slices.ContainsFunc(entries, isCommand) {
+		r.isNewFollower = false
+		if e := r.engine; len(e.loaded) >= minEvictionCount {
+			e.evictionQueue = append(e.evictionQueue, r)
+		}
 	}
 }
 
-func (f *newFollowers) takeOldest() *Replica {
-	oldest := f.queue[0]
-	f.queue[0], f.queue = nil, f.queue[1:]
-	return oldest
-}
-
-// dropUnloaded keeps the queue from retaining the memory of closed replicas.
-func (f *newFollowers) dropUnloaded() {
-	if f.queue = slices.DeleteFunc(f.queue, func(r *Replica) bool { return r.isUnloaded }); len(f.queue) == 0 {
-		f.queue = nil
+func (e *Engine) evictFollowers() {
+	for _, replica := range e.evictionQueue {
+		replica.tryEvict()
 	}
+	clear(e.evictionQueue)
+	e.evictionQueue = e.evictionQueue[:0]
 }
 
 // tryEvict does nothing if the replica has applied a command, or has a role beyond following.

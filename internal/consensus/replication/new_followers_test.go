@@ -9,24 +9,20 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// newEvictedFixture returns a follower of replica 2 that a first edit has loaded, and that later loads have evicted before its sync.
+// newEvictedFixture returns a follower of replica 2 that was evicted before the sync of its first edit.
 func newEvictedFixture(t *testing.T) fixture {
 	f := newFixture(t)
 	f.closeIdle()
+	for range minEvictionCount {
+		f.engine.loaded = append(f.engine.loaded, &Replica{})
+	}
 	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{
 		From: 2, Term: 2, LogTerm: 1, Index: 1, Commit: 2, Entries: []*wire.Entry{{Term: 2, Index: 2}, {Term: 2, Index: 3, Data: []byte("edit")}},
 	})
-	require.NotNil(t, f.engine.Find(f.key))
-	f.loadOtherFollowers()
+	require.Empty(t, f.endTurn())
 	require.Nil(t, f.engine.Find(f.key))
 	require.EqualValues(t, 3, f.syncDisk()[0].Index)
 	return f
-}
-
-func (f fixture) loadOtherFollowers() {
-	for range maxNewFollowerCount {
-		f.engine.newFollowers.addReplica(&Replica{state: &wire.ReplicaState{}, key: f.key, isUnloaded: true})
-	}
 }
 
 func TestEvictedFollowerAppliesItsTailAtTheCloseNotice(t *testing.T) {
@@ -45,6 +41,5 @@ func TestFollowerOfASecondEditStaysLoaded(t *testing.T) {
 		From: 2, Term: 2, LogTerm: 2, Index: 3, Commit: 2, Entries: []*wire.Entry{{Term: 2, Index: 4, Data: []byte("edit")}},
 	})
 	require.EqualValues(t, 4, f.syncDisk()[0].Index)
-	f.loadOtherFollowers()
 	require.Len(t, f.engine.Find(f.key).log.Unapplied(), 2)
 }

@@ -27,6 +27,8 @@ type Replica struct {
 	// These are set while the replica is in Engine.flushQueue and in retransmitter.monitored.
 	isFlushDue, isMonitored bool
 	isUnloaded              bool
+	// isNewFollower is set from a load without a tail by a message, until the first command arrives.
+	isNewFollower bool
 	// isDamaged is set from a failed TryRead until the quarantine, in the same turn.
 	isDamaged bool
 	// These are derived from the configuration, whose read would cost each edit several cache misses.
@@ -65,6 +67,7 @@ func newReplica(e *Engine, key string, state *wire.ReplicaState, tail []*wire.En
 	r.core = raft.NewCore(state, &r.log, &r.sender, &e.outbox)
 	r.applier.replica, r.sender.replica, r.signaler.replica, r.election.replica, r.votes.replica = r, r, r, r, r
 	r.usage = usage{clock: e.env.Clock, lastUsedAt: e.getTime()}
+	r.endpoints = r.inlineEndpoints[:0]
 	r.applier.adoptConfiguration()
 	return r
 }

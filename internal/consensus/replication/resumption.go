@@ -50,19 +50,3 @@ func (r *Replica) resumeTerm() bool {
 	r.election.endAttempt()
 	return true
 }
-
-// FindOrResume returns the replica of key if it is loaded, or if it can be loaded as the owner without a message. Otherwise it returns nil.
-func (e *Engine) FindOrResume(key string) *Replica {
-	if replica := e.replicas[key]; replica != nil {
-		return replica
-	}
-	state := e.catalog.FindState(key)
-	if closed := state.GetClosedTerm(); closed.GetBootId() != e.env.BootID || closed.Term != state.Term {
-		return nil
-	}
-	replica := e.loadReplica(key, state)
-	if replica != nil {
-		replica.AwaitOwner(func() {})
-	}
-	return replica
-}

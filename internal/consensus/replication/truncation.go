@@ -16,7 +16,7 @@ import (
 const (
 	// Above maxControlCount, all but the last keptControlCount are dropped.
 	keptControlCount, maxControlCount = 2, 4
-	// Dropping them reads the store, so it waits for the close unless there are more than maxOpenControlCount.
+	// Dropping them reads the store, so after an election it waits for the close, unless there are more than maxOpenControlCount.
 	maxOpenControlCount = 2 * maxControlCount
 	// A leader keeps those of a whole move for a member that may lack them, which would otherwise need a transfer.
 	moveControlCount = 5

@@ -40,31 +40,36 @@ func newLocalRequests(router *Router) *localRequests {
 	return l
 }
 
-// findOwner returns this node's replica of key if that may serve request without a route, or nil.
+// findOwner returns this node's replica of key if that is the owner, or is about to be, and may take request without a route.
+// Otherwise it returns nil.
 func (l *localRequests) findOwner(key string, request *wire.Request) *replication.Replica {
 	router := l.router
 	if request.GetAppend() == nil && (request.GetRead() == nil || request.GetRead().Subscribe.GetSuspectedSite() != "") {
 		return nil
 	}
 	replica, active := router.engine.Find(key), router.routes[key]
-	if replica == nil || request.GetRead() != nil {
-		if active != nil || l.hasNewerRoute(key, request) {
+	if replica == nil || !replica.IsOwner() || request.GetRead() != nil {
+		if active != nil || !l.isLastOwner(key, request) {
 			return nil
 		}
-		replica = router.engine.FindOrResume(key)
+		if replica = router.engine.Load(key); replica == nil || !replica.IsOwner() && !replica.IsExpectedOwner() {
+			return nil
+		}
 	}
-	if replica == nil || !replica.IsOwner() || !replica.IsInService() || active != nil && active.target != router.links.Self() ||
-		len(router.blockingVoters) > 0 && router.isQuorumOverdue(replica) {
+	if !replica.IsInService() || active != nil && active.target != router.links.Self() || len(router.blockingVoters) > 0 && router.isQuorumOverdue(replica) {
 		return nil
 	}
 	return replica
 }
 
-// hasNewerRoute reports whether a route might lead elsewhere than the record of this node's replica does.
-func (l *localRequests) hasNewerRoute(key string, request *wire.Request) bool {
-	record := l.router.omitUnregistered(l.router.engine.Catalog().FindState(key).GetRecord())
+// isLastOwner reports whether the newest record that a route could follow names this node's replica as the owner.
+func (l *localRequests) isLastOwner(key string, request *wire.Request) bool {
+	state := l.router.engine.Catalog().FindState(key)
+	if state == nil || state.Record.OwnerId != state.ReplicaId || l.router.omitUnregistered(state.Record) == nil {
+		return false
+	}
 	epoch, _ := parseToken(request.RouteToken)
-	return record == nil || epoch > record.Epoch || location.IsNewer(l.router.cache.findRoute(key), record)
+	return epoch <= state.Record.Epoch && !location.IsNewer(l.router.cache.findRoute(key), state.Record)
 }
 
 // serveIfOwned passes pending to this node's replica of key if it qualifies, and reports whether it did.
@@ -88,13 +93,31 @@ func (l *localRequests) serveIfOwned(key string, pending *pendingRequest) bool {
 	}
 	l.last = added
 	l.expiryTimer.RunWithin(pending.deadline - router.env.Clock.Now())
-	replica.MarkServed()
-	router.handler.ServeRequest(replica, router.links.Self(), pending.request, func(response *wire.Response) {
-		if !added.hasEnded {
-			l.handleResponse(added, response)
+	if replica.IsOwner() {
+		l.serveRequest(replica, added)
+		return true
+	}
+	replica.AwaitOwner(func() {
+		switch {
+		case added.hasEnded:
+		case replica.IsOwner() && replica.IsInService():
+			added.service = timing.StartService(router.env)
+			l.serveRequest(replica, added)
+		default:
+			l.removeRequest(added)
+			router.routeRequest(key, &added.pendingRequest)
 		}
 	})
 	return true
+}
+
+func (l *localRequests) serveRequest(replica *replication.Replica, served *localRequest) {
+	replica.MarkServed()
+	l.router.handler.ServeRequest(replica, l.router.links.Self(), served.request, func(response *wire.Response) {
+		if !served.hasEnded {
+			l.handleResponse(served, response)
+		}
+	})
 }
 
 // routeBlockedRequests moves the requests that wait for an overdue quorum to routes, which check for a partition.
