@@ -49,6 +49,8 @@ func readCollectorCounters() collectorCounters {
 // quiet documents then needs little more than its live heap. journal/decisions/heap-size.md has the figures.
 type collectorPacer struct {
 	mutex sync.Mutex
+	// isStarting leaves only the memory limit. Most of what a start allocates is the catalog, so collections would only delay it.
+	isStarting bool
 	// cycleStart follows the last collection, and rateStart the last measurement of allocationRate.
 	cycleStart, rateStart  collectorCounters
 	cycleTime              time.Duration
@@ -62,7 +64,21 @@ type collectorPacer struct {
 func (p *collectorPacer) adjustHeadroom() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	debug.SetGCPercent(p.choosePercent(readCollectorCounters()))
+	if percent := p.choosePercent(readCollectorCounters()); p.isStarting {
+		debug.SetGCPercent(-1)
+	} else {
+		debug.SetGCPercent(percent)
+	}
+}
+
+// endStart accepts a nil pacer.
+func (p *collectorPacer) endStart() {
+	if p != nil {
+		p.mutex.Lock()
+		p.isStarting = false
+		p.mutex.Unlock()
+		p.adjustHeadroom()
+	}
 }
 
 // choosePercent returns a value for GOGC.

@@ -13,7 +13,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -229,10 +228,8 @@ func (n *node) startFabric(context.Context) (err error) {
 	n.env.BootID = n.env.NewID()
 	n.env.Clock.SetNow(n.loop.Now())
 	n.updateWallTime()
-	// Most of what the start allocates is the catalog, so collections would only take a processor from its load.
-	previousPercent := debug.SetGCPercent(-1)
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
-	debug.SetGCPercent(previousPercent)
+	n.memory.pacer.endStart()
 	if label := n.fabric.Engine().Catalog().GetMissingLabel(); label != "" {
 		return fmt.Errorf("labels lacks %q, and the node has replicas with that residency: start it with the label, and drain it first", label)
 	}
