@@ -383,6 +383,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A short read waited for the transfers of other readers](bugs/short-read-waits.md)
 - [A node that started on a slow disk accepted connections and was silent](bugs/silent-starting-node.md)
 - [A subscriber heard nothing while a slow link delayed its edits](bugs/silent-subscriber.md)
+- [Creations collapsed at one slow owner of home shards](bugs/home-shard-collapse.md)
 - [The audit saw answers just after 5 s](bugs/late-answers-in-the-audit.md)
 - [One client's refusals starve other HTTP writers](bugs/refusals-starve-http-writers.md)
 - [A starting node with a slow clock accepted expired tokens](bugs/slow-clock-at-start.md)

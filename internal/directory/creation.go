@@ -74,8 +74,13 @@ func (d *Directory) CreateDocument(creation routing.Creation, done func(*wire.Re
 // registerGroup tells the members of a prepared group what its home shard has decided.
 func (d *Directory) registerGroup(group *wire.KeyedRecord, creation routing.Creation, done func(*wire.Record, *wire.Error)) {
 	command := &wire.ShardCommand{Create: group, IsSpeculative: creation.IsSpeculative}
-	d.writeHomeShard(group.Key, command, func(registered *wire.Record, failure *wire.Error) {
+	request := &wire.Request{Operation: &wire.Request_ShardCommand{ShardCommand: command}}
+	d.router.Submit(location.HomeShardKey(group.Key), request, func(response *wire.Response, _ *link.Peer) {
+		registered, failure := response.Registered, response.Error
 		switch {
+		case response.IsUnsent:
+			// The aborts of its members would triple the load of a shard that is already too busy.
+			d.discardGroup(group)
 		case registered == nil:
 		case !isSameGroup(registered, group.Record):
 			d.discardGroup(group)

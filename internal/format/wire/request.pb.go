@@ -3444,8 +3444,11 @@ type Response struct {
 	IsInterim bool `protobuf:"varint,481,opt,name=is_interim,json=isInterim,proto3" json:"is_interim,omitempty"`
 	// For ReadRange.
 	RangeData []byte `protobuf:"bytes,482,opt,name=range_data,json=rangeData,proto3" json:"range_data,omitempty"`
-	// The request has waited long for its tenant's share of the responder, or was refused for it. A relay does not pass this on.
-	IsThrottled   bool `protobuf:"varint,483,opt,name=is_throttled,json=isThrottled,proto3" json:"is_throttled,omitempty"`
+	// The request has waited long for its tenant's share of the responder or for its home shard, or was refused for that.
+	// A relay does not pass this on.
+	IsThrottled bool `protobuf:"varint,483,opt,name=is_throttled,json=isThrottled,proto3" json:"is_throttled,omitempty"`
+	// Within a node: the router has failed the request without ever sending it.
+	IsUnsent      bool `protobuf:"varint,484,opt,name=is_unsent,json=isUnsent,proto3" json:"is_unsent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3742,6 +3745,13 @@ func (x *Response) GetRangeData() []byte {
 func (x *Response) GetIsThrottled() bool {
 	if x != nil {
 		return x.IsThrottled
+	}
+	return false
+}
+
+func (x *Response) GetIsUnsent() bool {
+	if x != nil {
+		return x.IsUnsent
 	}
 	return false
 }
@@ -4993,7 +5003,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xd9\f\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xf7\f\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -5045,7 +5055,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"is_interim\x18\xe1\x03 \x01(\bR\tisInterim\x12\x1e\n" +
 	"\n" +
 	"range_data\x18\xe2\x03 \x01(\fR\trangeData\x12\"\n" +
-	"\fis_throttled\x18\xe3\x03 \x01(\bR\visThrottled\"m\n" +
+	"\fis_throttled\x18\xe3\x03 \x01(\bR\visThrottled\x12\x1c\n" +
+	"\tis_unsent\x18\xe4\x03 \x01(\bR\bisUnsent\"m\n" +
 	"\tReadRange\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x12!\n" +
 	"\fsnapshot_seq\x18\x02 \x01(\x04R\vsnapshotSeq\x12\x16\n" +

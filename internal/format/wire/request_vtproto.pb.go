@@ -1128,6 +1128,7 @@ func (m *Response) CloneVT() *Response {
 	r.Timing = m.Timing.CloneVT()
 	r.IsInterim = m.IsInterim
 	r.IsThrottled = m.IsThrottled
+	r.IsUnsent = m.IsUnsent
 	if rhs := m.Acks; rhs != nil {
 		tmpContainer := make([]*Ack, len(rhs))
 		for k, v := range rhs {
@@ -4458,6 +4459,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.IsUnsent {
+		i--
+		if m.IsUnsent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsThrottled {
 		i--
 		if m.IsThrottled {
@@ -6978,6 +6991,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsThrottled {
+		n += 3
+	}
+	if m.IsUnsent {
 		n += 3
 	}
 	l = len(m.Residency)
@@ -15145,6 +15161,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsThrottled = bool(v != 0)
+		case 484:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnsent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnsent = bool(v != 0)
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)

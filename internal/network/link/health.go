@@ -54,6 +54,9 @@ func (p *Peer) IsUnderLoad() bool { return p.monitor.IsUnderLoad() }
 // GetDelay returns what the load of both nodes and of the network adds to a round trip.
 func (p *Peer) GetDelay() time.Duration { return p.monitor.GetDelay() }
 
+// GetBusyDelay returns the delay that the peer has last reported, or 0 unless it is busy.
+func (p *Peer) GetBusyDelay() time.Duration { return p.monitor.GetBusyDelay() }
+
 // IsOverdue reports that the answer to a probe is late. A suspected peer is overdue.
 func (p *Peer) IsOverdue() bool { return p.monitor.IsOverdue() }
 

@@ -72,12 +72,15 @@ func (o *Overlay) Route(
 func (r *router) handleRouted(from *link.Peer, message *wire.Message, request *wire.Routed) {
 	current := &route{
 		request:  request,
-		deadline: r.env.Clock.Now() + time.Duration(request.TimeoutMs)*time.Millisecond,
+		deadline: r.env.Clock.Now() + time.Duration(request.TimeoutMs)*time.Millisecond - r.env.Admission.GetEventWait(),
 		finish:   func(reply *wire.Routed) { from.Reply(message, wrapRouted(reply)) },
 	}
-	if request.Final {
+	switch {
+	case current.deadline < r.env.Clock.Now():
+		// The call has timed out while it waited for this node.
+	case request.Final:
 		r.deliverRoute(current)
-	} else {
+	default:
 		r.advanceRoute(current)
 	}
 }

@@ -110,6 +110,9 @@ func (m *Monitor) getTimeSinceLoad() time.Duration {
 // GetDelay returns what the load of both nodes and of the network adds to a round trip.
 func (m *Monitor) GetDelay() time.Duration { return m.busyDelay + m.tracker.GetDelay() }
 
+// GetBusyDelay returns the part of GetDelay that the peer has reported.
+func (m *Monitor) GetBusyDelay() time.Duration { return m.busyDelay }
+
 // EstimateReadDelay bounds what busy nodes add to an RTT sample by reading their sockets late.
 func (m *Monitor) EstimateReadDelay() time.Duration { return 2 * (m.busyDelay + m.tracker.loopDelay) }
 

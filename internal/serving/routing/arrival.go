@@ -39,7 +39,7 @@ type arrival struct {
 	// forwardTarget is nil until this node has forwarded the request.
 	forwardTarget *link.Peer
 	hasWaited     bool
-	// isThrottled is set if the share of the request's tenant has delayed or refused it.
+	// isThrottled is set if the response must reduce the sender's Window.
 	isThrottled bool
 	// isInDoubt is set once a forward has ended without a result, and so may have taken effect.
 	isInDoubt bool
@@ -103,6 +103,7 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 		retryAfter, isAdmitted = r.env.Admission.AdmitStarted(class, sizeBytes+requestOverheadBytes)
 	}
 	if !isAdmitted {
+		arrived.isThrottled = arrived.isThrottled || isShardLoad(message.Key, request)
 		refusal := wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "node %q admits no more requests of class %q", r.env.Self.Name, class)
 		refusal.Error.RetryAfterMs, refusal.ForwardCount = uint32(retryAfter.Milliseconds()), request.ForwardCount
 		arrived.replyToSender(refusal)
@@ -119,7 +120,8 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 
 func (a *arrival) leaveShareQueue() {
 	now := a.router.env.Clock.Now()
-	a.isThrottled, a.dequeuedAt = now-a.dequeuedAt >= throttleDelay, now
+	a.isThrottled = now-a.dequeuedAt >= throttleDelay || now-a.arrivedAt >= shardThrottleDelay && isShardLoad(a.message.Key, a.request)
+	a.dequeuedAt = now
 	a.dispatchRequest()
 }
 
@@ -144,7 +146,7 @@ func (a *arrival) dispatchRequest() {
 func (a *arrival) replyToSender(response *wire.Response) {
 	a.releaseBytes()
 	a.addTiming(response)
-	response.IsThrottled = a.isThrottled
+	response.IsThrottled, response.IsUnsent = a.isThrottled, false
 	if a.outcome = outcomeFailed; response.Error == nil {
 		a.outcome = outcomeSucceeded
 	}

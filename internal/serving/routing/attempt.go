@@ -11,16 +11,16 @@ import (
 )
 
 func (t *route) sendRequest(pending *pendingRequest) {
-	window := t.router.Windows.Find(t.target, pending.request)
+	window := t.router.Windows.Find(t.target, t.key, pending.request)
 	switch {
 	case !window.IsFull() || t.target.IsSuspected():
 		t.callTarget(pending, window)
 	case pending.awaitedWindow != window:
-		pending.awaitedWindow, t.failures.cause = window, NewShareRefusal(t.target)
+		pending.awaitedWindow, t.failures.cause = window, NewWindowRefusal(t.target, pending.request)
 		target := t.target
 		window.AwaitSlot(func() {
 			if pending.awaitedWindow == window {
-				if pending.awaitedWindow = nil; t.target == target {
+				if pending.awaitedWindow = nil; t.target == target && t.router.env.Clock.Now()-pending.receivedAt < maxWindowAge {
 					t.callTarget(pending, window)
 				}
 			}
@@ -29,7 +29,7 @@ func (t *route) sendRequest(pending *pendingRequest) {
 }
 
 // callTarget takes a slot of window, which may be nil.
-func (t *route) callTarget(pending *pendingRequest, window *TenantWindow) {
+func (t *route) callTarget(pending *pendingRequest, window *Window) {
 	class, now := ClassifyRequest(pending.request), t.router.env.Clock.Now()
 	if pending.awaitedWindow = nil; now >= pending.deadline || t.holdRequest(class, pending.sizeBytes) {
 		return
@@ -48,7 +48,7 @@ func (t *route) callTarget(pending *pendingRequest, window *TenantWindow) {
 	window.TakeSlot()
 	pending.call = target.GetQueue(class).Call(wire.NewRequestMessage(t.key, request), MaxTimeout, func(reply *wire.Message, _ error) {
 		pending.endCall()
-		t.router.Windows.RecordResponse(target, request, pending.sentAt, reply.GetResponse())
+		t.router.Windows.RecordResponse(target, request, window, pending.sentAt, reply.GetResponse())
 		t.handleResponse(pending, reply.GetResponse())
 	})
 }

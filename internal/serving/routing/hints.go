@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -15,7 +16,8 @@ const neighbourTimeout = 1500 * time.Millisecond
 func (r *Router) HandleLookup(message *wire.Message, reply func(*wire.Message)) {
 	key, shardKey := message.Key, location.HomeShardKey(message.Key)
 	result := &wire.LookupResult{ShardRecord: r.findRecord(shardKey), FromHomeShard: r.engine.Catalog().FindState(shardKey) != nil}
-	if !location.IsShardKey(key) {
+	// The record is only a hint, and reading it is most of a lookup's cost. Without it the caller asks the shard's owner, within a Window.
+	if !location.IsShardKey(key) && r.env.Admission.GetEventWait() < admission.MaxDelay {
 		result.Record = location.Newest(r.handler.FindRegistered(key), r.findRecord(key))
 	}
 	if message.GetLookup().NeedsAdjacentShards {
@@ -60,7 +62,7 @@ func (r *Router) searchNeighbours(key string, result *wire.LookupResult, reply f
 func (r *Router) listShardCandidates(shardKey string, known *wire.Record) []*link.Peer {
 	var peers []*link.Peer
 	addPeer := func(peer *link.Peer) {
-		if peer != nil && !peer.IsSelf() && !peer.IsSuspected() && !slices.Contains(peers, peer) {
+		if peer != nil && !peer.IsSelf() && !peer.IsSuspected() && !isSaturated(peer) && !slices.Contains(peers, peer) {
 			peers = append(peers, peer)
 		}
 	}

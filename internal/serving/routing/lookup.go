@@ -62,7 +62,7 @@ func (t *route) startLookup() {
 func (t *route) askSites(sites []*overlay.Site) {
 	position := location.Position(t.key)
 	for _, site := range sites {
-		if peer := t.router.overlay.RangePeer(site, position); peer != nil {
+		if peer := t.router.overlay.RangePeer(site, position); peer != nil && !isSaturated(peer) {
 			t.askPeer(peer, func(*wire.LookupResult) {})
 		}
 	}
@@ -107,6 +107,9 @@ func (t *route) askHomeShard() bool {
 		return false
 	}
 	slices.SortStableFunc(peers, func(a, b *link.Peer) int { return cmp.Compare(t.router.estimateCall(a), t.router.estimateCall(b)) })
+	if !isSaturated(peers[0]) {
+		peers = slices.DeleteFunc(peers, isSaturated)
+	}
 	t.sendEarlyRead(peers)
 	t.askPeer(peers[t.lookup.homeFailureCount%len(peers)], t.handleHomeResult)
 	return true
@@ -117,7 +120,7 @@ func (r *Router) estimateCall(peer *link.Peer) time.Duration {
 	const unknownRTT, coldRoundTrips = 150 * time.Millisecond, 3
 	rtt, isMeasured := peer.RTT()
 	if peer.IsSelf() || isMeasured && peer.IsConnected() {
-		return rtt
+		return rtt + peer.GetBusyDelay()
 	}
 	if site := r.overlay.PeekSite(peer.Node().Site); site != nil {
 		return coldRoundTrips * r.overlay.EstimateRTT(r.overlay.LocalSite(), site)
@@ -187,7 +190,7 @@ func (t *route) searchWhileWaiting() (timer *host.Timer) {
 		if t.isHomeShardMerelySlow() {
 			return
 		}
-		for _, peer := range t.listHomeShardVoters() {
+		for _, peer := range slices.DeleteFunc(t.listHomeShardVoters(), isSaturated) {
 			t.askPeer(peer, func(*wire.LookupResult) {})
 		}
 		t.searchWidely()
@@ -200,6 +203,12 @@ func (t *route) isHomeShardMerelySlow() bool {
 	home := t.router.routes[location.HomeShardKey(t.key)]
 	if home == nil {
 		return t.router.links.IsBusy()
+	}
+	if home.record != nil {
+		// Its late answers and lost connections may have made the route fail, but it has no successor to find.
+		if owner := t.router.links.GetPeer(location.FindExpectedOwner(home.record)); isSaturated(owner) && !owner.IsSuspected() {
+			return true
+		}
 	}
 	isRefused := home.failures.cause.GetCode() == wire.ErrorCode_ERROR_CODE_OVERLOADED
 	return home.phase == routeSending && !home.failures.hasFailed() && (isRefused || home.target.IsBusy() || t.router.links.IsBusy())

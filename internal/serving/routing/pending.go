@@ -41,7 +41,7 @@ type pendingRequest struct {
 	target        *link.Peer
 	attemptNumber uint32
 	// call has a slot of window, and the request waits for one of awaitedWindow. Both are usually nil.
-	window, awaitedWindow *TenantWindow
+	window, awaitedWindow *Window
 
 	redirectCount, lookupHops uint32
 	// createdGroupID is the last group that was prepared for the request.
@@ -163,7 +163,9 @@ func (t *route) failRequests(requests []*pendingRequest, failure *wire.Error) {
 			if hasCall {
 				pending.awaited, pending.effect = pending.target, effectPending
 			}
-			t.finishRequest(pending, &wire.Response{Error: failure, RedirectCount: pending.redirectCount, LookupHops: pending.lookupHops}, nil)
+			t.finishRequest(pending, &wire.Response{
+				Error: failure, RedirectCount: pending.redirectCount, LookupHops: pending.lookupHops, IsUnsent: pending.target == nil && pending.effect == effectNone,
+			}, nil)
 		}
 	}
 }

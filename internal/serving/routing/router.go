@@ -96,7 +96,7 @@ type Router struct {
 	blockingVoters map[string]bool
 	statistics     Statistics
 	// Windows is also for the calls of this node's gateway.
-	Windows TenantWindows
+	Windows Windows
 }
 
 // NewRouter returns a router with an empty cache.
@@ -108,7 +108,7 @@ func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay
 		isUnregistered: map[history]bool{}, isCheckingRegistration: map[string]bool{},
 	}
 	r.admitted, r.sweepTimer = map[*arrival]struct{}{}, env.Clock.NewTimer(r.releaseExpiredArrivals)
-	r.Windows = TenantWindows{clock: env.Clock, windows: map[windowKey]*TenantWindow{}}
+	r.Windows = Windows{clock: env.Clock, windows: map[windowKey]*Window{}}
 	r.local, r.shardRecords = newLocalRequests(r), loadShardRecords(r)
 	return r
 }

@@ -85,7 +85,7 @@ func (s submission) sendAttempt() {
 		m.router.Submit(s.key, request, s.handleResponse)
 		return
 	}
-	if window := m.router.Windows.Find(peer, request); window.IsFull() {
+	if window := m.router.Windows.Find(peer, s.key, request); window.IsFull() {
 		s.awaitWindow(window)
 	} else {
 		s.callRouter(window)
@@ -93,9 +93,9 @@ func (s submission) sendAttempt() {
 }
 
 // awaitWindow refuses the request after the time at which the router would.
-func (s submission) awaitWindow(window *routing.TenantWindow) {
+func (s submission) awaitWindow(window *routing.Window) {
 	timer := s.manager.env.Clock.AfterFunc(max(0, min(admission.MaxDelay, s.getRemainingTime())), func() {
-		s.done(&wire.Response{Error: routing.NewShareRefusal(s.router)}, nil)
+		s.done(&wire.Response{Error: routing.NewWindowRefusal(s.router, s.request)}, nil)
 	})
 	window.AwaitSlot(func() {
 		if timer.IsPending() {
@@ -106,14 +106,14 @@ func (s submission) awaitWindow(window *routing.TenantWindow) {
 }
 
 // callRouter takes a slot of window, which may be nil.
-func (s submission) callRouter(window *routing.TenantWindow) {
+func (s submission) callRouter(window *routing.Window) {
 	m, request, peer := s.manager, s.request, s.router
 	s.sentAt, request.FromGateway = m.env.Clock.Now(), true
 	request.SetElapsed(s.sentAt - s.receivedAt)
 	window.TakeSlot()
 	peer.Call(wire.NewRequestMessage(s.key, request), s.getRemainingTime()+routerMargin, func(reply *wire.Message, err error) {
 		window.ReleaseSlot()
-		m.router.Windows.RecordResponse(peer, request, s.sentAt, reply.GetResponse())
+		m.router.Windows.RecordResponse(peer, request, window, s.sentAt, reply.GetResponse())
 		if err == nil {
 			s.handleResponse(reply.GetResponse(), peer)
 		} else {
