@@ -56,6 +56,7 @@ func TestMalformedAndForgedTokensAreInvalid(t *testing.T) {
 		"unsigned":              signToken(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, keepClaims),
 		"HMAC with public key":  signToken(jwt.SigningMethodHS256, []byte(readFile(t, issuer.PublicKeyFile)), keepClaims),
 		"other key":             authtest.NewIssuer(t).SignClaims(newClaims(), time.Hour),
+		"empty residency":       signToken(eddsa, key, func(c *auth.Claims) { c.Residency = new("") }),
 		"other key and expired": authtest.NewIssuer(t).SignClaims(newClaims(), -time.Hour),
 		"no expiry":             signToken(eddsa, key, func(c *auth.Claims) { c.ExpiresAt = nil }),
 		"not valid yet":         signToken(eddsa, key, func(c *auth.Claims) { c.NotBefore = c.ExpiresAt }),
