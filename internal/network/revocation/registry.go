@@ -68,9 +68,6 @@ func NewRegistry(env *host.Environment, links *link.Manager, ring *overlay.Overl
 	return r
 }
 
-// CountRevocations returns the number of unexpired revocations.
-func (r *Registry) CountRevocations() int { return r.table.CountEntries() }
-
 // SetTime takes the time by which tokens expire, and deletes the revocations that are older than maxTokenLifetime.
 // The node's own clock must not decide that, because one that is ahead would let revoked tokens in again.
 func (r *Registry) SetTime(now time.Time, maxTokenLifetime time.Duration) {

@@ -26,6 +26,12 @@ const (
 	VersionPrefix = "version/"
 )
 
+// The value of an entry with bootPrefix is a boot ID, a site, a zero byte and an address.
+const (
+	bootPrefix  = "boot/"
+	bootIDBytes = 8
+)
+
 // The values of an order with DrainOrderPrefix.
 const (
 	DrainRequested = "1"
@@ -42,7 +48,7 @@ const (
 	// namedNode is the node whose name follows the prefix.
 	namedNode
 	// namedNodeAfterJoin is namedNode for the kinds of which every node has an entry. Forming a cluster of N nodes would otherwise
-	// send and verify N × N signatures. So version 1 needs none unless it replaces an entry, and a node does not check the state that it joins with.
+	// send and verify N × N signatures. So version 1 needs none, and a node does not check the state that it joins with.
 	namedNodeAfterJoin
 	// namedSiteAfterFirst lets only the nodes of the site whose name follows the prefix change the value.
 	namedSiteAfterFirst
@@ -55,7 +61,7 @@ var writersByPrefix = []struct {
 	prefix string
 	writer writer
 }{
-	{"boot/", namedNodeAfterJoin}, {"tokens/", namedNodeAfterJoin}, {"domain/", namedSiteAfterFirst},
+	{bootPrefix, namedNodeAfterJoin}, {"tokens/", namedNodeAfterJoin}, {"domain/", namedSiteAfterFirst},
 	{"drain/", namedNode}, {"replicas/", namedNode}, {"archiver/", namedNode}, {"reregistered/", namedNode},
 	{"revival/", anyNodeAfterOrder}, {"revived-record/", anyNodeAfterOrder},
 	{RemovalPrefix, operator}, {DrainOrderPrefix, operator}, {RevocationPrefix, operator}, {RevivalOrderPrefix, operator}, {VersionPrefix, operator},
@@ -79,7 +85,6 @@ func IsOrder(entry *wire.ClusterEntry) bool {
 
 // isWellFormed checks the values that readers decode without a check of their own. One that they could not decode would stop every node, at each start.
 func isWellFormed(entry *wire.ClusterEntry) bool {
-	const bootIDBytes = 8
 	switch prefix, _, _ := strings.Cut(entry.Key, "/"); prefix {
 	case "boot":
 		return len(entry.Value) >= bootIDBytes
@@ -92,6 +97,11 @@ func isWellFormed(entry *wire.ClusterEntry) bool {
 	default:
 		return true
 	}
+}
+
+func getBootSite(entry *wire.ClusterEntry) string {
+	site, _, _ := strings.Cut(string(entry.Value[bootIDBytes:]), "\x00")
+	return site
 }
 
 // FormatTarget names a node, or the whole site if node is empty.

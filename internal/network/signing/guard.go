@@ -47,11 +47,6 @@ func (g *Guard) SignEntry(entry *wire.ClusterEntry) *wire.ClusterEntry {
 	return entry
 }
 
-// SignFirstBoot is SignEntry for the first boot of a disk that joins an existing cluster, in which it may replace that of an earlier disk.
-func (g *Guard) SignFirstBoot(entry *wire.ClusterEntry) *wire.ClusterEntry {
-	return SignEntry(0, entry, g.env.Signer.SignAsNode)
-}
-
 // AdmitEntries implements clusterstate.Guard.
 //
 // A node that ignored a removal, and still handled its sender's messages, could undo what the removal fences. So an entry without its
@@ -82,7 +77,7 @@ func (g *Guard) AdmitEntries(entries []*wire.ClusterEntry) ([]*wire.ClusterEntry
 func (g *Guard) warnOfEntry(entry *wire.ClusterEntry) {
 	if now := g.env.Clock.Now(); now >= g.nextWarningAt {
 		g.nextWarningAt = now + warningInterval
-		g.env.Logger.Warn("ignored an entry of the cluster state that its node has not signed", "key", fmt.Sprintf("%.100s", entry.Key))
+		g.env.Logger.Warn("ignored an entry of the cluster state that has no valid signature of its node; after a change of the authority, run `bivane cert endorse`", "key", fmt.Sprintf("%.100s", entry.Key))
 	}
 }
 
@@ -100,6 +95,9 @@ func (g *Guard) isAuthorized(entry *wire.ClusterEntry, batch []*wire.ClusterEntr
 			return order.GetKey() == RevivalOrderPrefix+name && order.Version >= entry.Version
 		})
 	case kind == namedNodeAfterJoin && known == nil && (isJoining || entry.Version == 1):
+		return true
+	case kind == namedNodeAfterJoin && entry.Version == 1 && entry.Key == bootPrefix+name && getBootSite(entry) == getBootSite(known):
+		// These are the first boots of two disks. A forged one makes the node start again, after which its boot is signed.
 		return true
 	case kind == namedNodeAfterJoin && clusterstate.CompareEntries(entry, known) == 0:
 		return true // An endorsement changes no content.

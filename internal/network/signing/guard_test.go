@@ -29,6 +29,7 @@ func TestForgedEntryReachesNoOtherNode(t *testing.T) {
 		"revocation":       {Key: signing.RevocationPrefix + "site1-0", Version: 1},
 		"drain":            operations.NewOldestDrainEntry("site1-0"),
 		"boot":             {Key: "boot/site1-0", Version: math.MaxUint64, Value: []byte("12345678site1\x00nowhere")},
+		"other site":       {Key: "boot/site1-0", Version: 1, Value: []byte("\xff\xff\xff\xff\xff\xff\xff\xffother\x00nowhere")},
 		"future node":      {Key: "boot/ghost", Version: 2, Value: []byte("12345678site1\x00nowhere")},
 		"failure domain":   {Key: "domain/site1", Version: 99, Value: []byte("other")},
 		"replicas":         {Key: "replicas/site1-0", Version: 1, Value: []byte("5 site1")},
@@ -70,18 +71,15 @@ func TestNodeRefutesAForgedDescriptorOfAnyVersion(t *testing.T) {
 	}
 }
 
-func TestOnlyABootThatMayReplaceAnotherIsSigned(t *testing.T) {
+func TestFirstBootIsUnsignedAndItsForgeryCostsOneRestart(t *testing.T) {
 	c := startCluster(t, fabric.Config{})
-	require.Nil(t, getEntry(c.witness, "boot/site1-0").Signature, "a founder's signature would be sent to every other founder")
-	joiner := c.addNode(3, 1)
-	c.requireServing(joiner)
-	c.victim.Crash()
-	c.victim.Start()
-	c.RunFor(5 * time.Second)
-	for _, node := range c.Nodes() {
-		require.NotNil(t, getEntry(node, "boot/site3-1").Signature, node)
-		require.EqualValues(t, 2, getEntry(node, "boot/site1-0").Version, node)
-	}
+	const key, highestID = "boot/site1-0", "\xff\xff\xff\xff\xff\xff\xff\xff"
+	require.Nil(t, getEntry(c.witness, key).Signature, "a founder's signature would be sent to every other founder")
+	// The victim cannot tell this from the first boot of an earlier disk.
+	c.mergeAtThief(&wire.ClusterEntry{Key: key, Version: 1, Value: []byte(highestID + "site1\x00nowhere")})
+	require.True(t, c.RunUntil(time.Minute, func() bool { return getEntry(c.witness, key).Version == 2 }))
+	c.requireServing(c.victim)
+	require.NotNil(t, getEntry(c.witness, key).Signature)
 }
 
 func TestJoiningNodeMakesNoUnsignedRemoval(t *testing.T) {
