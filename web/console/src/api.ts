@@ -78,6 +78,7 @@ export interface DocumentLocation {
   path: string[];
   reason: string;
   size_bytes: string;
+  residency?: string;
 }
 
 /** The node requires a token, or has refused the stored one. */

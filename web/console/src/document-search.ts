@@ -18,6 +18,7 @@ async function loadLocation(id: string): Promise<Node> {
     Document: id,
     Owner: `${location.owner}, epoch ${location.epoch}`,
     Replicas: location.replicas.map((replica) => replica.node).join(", "),
+    Residency: location.residency || "any site",
     Route: location.path.join(" → "),
     Reason: location.reason,
     Size: `${formatCount(Number(location.size_bytes))} B`,

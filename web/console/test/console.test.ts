@@ -54,6 +54,9 @@ test("finds documents and shows their moves, with IDs as text", async () => {
   await pollFirstText(page, "#matches").toMatch(/^notes-10[^]*notes-29\s+These are the first 20/);
   await searchDocuments("team/");
   await pollFirstText(page, "#location").toContain(id);
+  await runBivane("doc", "create", "contract", "--residency", "europe");
+  await searchDocuments("contract");
+  await pollFirstText(page, "#location").toMatch(/Residency\s+europe/);
   await searchDocuments("missing");
   await pollFirstText(page, "#matches").toContain("No reachable document");
 });
