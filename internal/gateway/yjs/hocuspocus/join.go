@@ -41,6 +41,8 @@ func (c *channel) joinRoom(grant *auth.Grant, options room.ClientOptions) {
 		c.finishHandover()
 	case c.hasLeft:
 		c.handOverUpdates()
+	case !c.IsCongested():
+		client.HandleDrain() // multiplexer.handleDrain has skipped the channel so far.
 	}
 }
 
