@@ -24,8 +24,9 @@ const DutyCount = 2
 type Observer interface {
 	// HandleChange follows the application of entries.
 	HandleChange()
-	// PrepareClose implements replication.DutyHolder.
+	// PrepareClose and CanDeferDuties implement replication.DutyHolder.
 	PrepareClose() bool
+	CanDeferDuties() bool
 	// KeepsUnarchived gives wire.DocumentCommand.KeepsUnarchived for a new snapshot.
 	KeepsUnarchived() bool
 }
@@ -35,6 +36,11 @@ func (s *Split) SetObserver(observer Observer) { s.observer = observer }
 
 // PrepareClose implements replication.DutyHolder.
 func (s *Split) PrepareClose() bool { return s.observer == nil || s.observer.PrepareClose() }
+
+// CanDeferDuties implements replication.DutyHolder.
+func (s *Split) CanDeferDuties() bool {
+	return (s.pipeline == nil || len(s.pipeline.batches) == 0) && (s.observer == nil || s.observer.CanDeferDuties())
+}
 
 // isUnfinishedRestore reports whether the document has no duty until the next part of its restore.
 func isUnfinishedRestore(state *wire.DocumentState, configuration *wire.Configuration) bool {

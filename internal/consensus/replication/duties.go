@@ -28,6 +28,8 @@ type DutyHolder interface {
 	AddDutyProgress(progress DutyProgress)
 	// PrepareClose starts the work of an idle owner, and reports whether the group may close now.
 	PrepareClose() bool
+	// CanDeferDuties reports whether the owner's pending work needs no load once the group has closed.
+	CanDeferDuties() bool
 }
 
 func (r *Replica) prepareClose() bool {

@@ -104,6 +104,8 @@ type Engine struct {
 	tails  *tailCache
 	// evictionQueue holds the followers to evict at the end of the turn.
 	evictionQueue []*Replica
+	evictionCount int
+	newOwners     newOwners
 	// lastStorageID is 0 until allocateStorageID has drawn the first one.
 	lastStorageID storageID
 	// flushQueue holds the replicas with work for the end of the turn.
@@ -141,6 +143,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler, regi
 	engine.preVoters.purgeTimer = env.Clock.NewTimer(engine.preVoters.purgeReplicas)
 	engine.lag = lagTracker{engine: engine, expiries: map[groupMember]time.Duration{}, timer: env.Clock.NewTimer(engine.lag.reviewMembers)}
 	engine.tails = newTailCache(env)
+	engine.newOwners.timer = env.Clock.NewTimer(engine.newOwners.closeUnused)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)
 	engine.openCatalog()
 	engine.discardIncompleteTransfers()

@@ -1,14 +1,22 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// minEvictionCount is the number of loaded replicas, about 20 MB, from which new followers are evicted.
-const minEvictionCount = 8192
+// defaultEvictionCount is the number of loaded replicas, about 30 MB, from which new followers are evicted and new owners close early.
+const defaultEvictionCount = 8192
+
+// SetEvictionCount replaces defaultEvictionCount, unless count is 0. It is for simulations, which have few documents.
+func (e *Engine) SetEvictionCount(count int) { e.evictionCount = count }
+
+func (e *Engine) shouldEvict() bool {
+	return len(e.loaded) >= cmp.Or(e.evictionCount, defaultEvictionCount)
+}
 
 // When many documents are written at once, most get no second edit, and their followers would fill the memory until the owners
 // close them. A follower that was loaded without a tail is therefore evicted in the turn of its first edit, while the processor's
@@ -18,7 +26,7 @@ const minEvictionCount = 8192
 func (r *Replica) noteEntries(entries []*wire.Entry) {
 	if r.isNewFollower && slices.ContainsFunc(entries, isCommand) {
 		r.isNewFollower = false
-		if e := r.engine; len(e.loaded) >= minEvictionCount {
+		if e := r.engine; e.shouldEvict() {
 			e.evictionQueue = append(e.evictionQueue, r)
 		}
 	}

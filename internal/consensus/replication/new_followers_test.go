@@ -13,9 +13,7 @@ import (
 func newEvictedFixture(t *testing.T) fixture {
 	f := newFixture(t)
 	f.closeIdle()
-	for range minEvictionCount {
-		f.engine.loaded = append(f.engine.loaded, &Replica{})
-	}
+	f.engine.SetEvictionCount(1)
 	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{
 		From: 2, Term: 2, LogTerm: 1, Index: 1, Commit: 2, Entries: []*wire.Entry{{Term: 2, Index: 2}, {Term: 2, Index: 3, Data: []byte("edit")}},
 	})

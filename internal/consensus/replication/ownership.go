@@ -35,6 +35,8 @@ type leadership struct {
 	configurationIndex uint64
 	// released describes the last releaseFollowers, or the close before the resumption of the term.
 	released noticeContent
+	// retainUntilSecond is for the wire.ClosedTerm of an early close.
+	retainUntilSecond uint32
 	// hasChanged is set from markChanged until the end of the turn.
 	hasChanged bool
 	// handOverTimer is pending while an avoided owner waits for its successor.
@@ -150,6 +152,7 @@ func (l *leadership) startOwnership(previous *wire.Record) {
 	r.engine.statistics.OwnedGroups++
 	r.markUsed()
 	l.markChanged()
+	r.engine.newOwners.addReplica(r)
 	r.engine.handler.HandleOwnershipStart(r, previous)
 
 	l.phase = leadershipConfirmed

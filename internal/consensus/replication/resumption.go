@@ -22,6 +22,7 @@ func (r *Replica) recordClosedTerm() (isNew bool) {
 	commit := &r.leadership.lastCommit
 	if commit.updateVoters(r); 2*len(commit.sites) > r.endpoints.countOldVoters() {
 		r.state.ClosedTerm = &wire.ClosedTerm{BootId: r.engine.env.BootID, Term: r.Term(), StoredMask: commit.memberMask}
+		r.state.ClosedTerm.RetainUntilSecond = r.leadership.retainUntilSecond
 		return true
 	}
 	return false

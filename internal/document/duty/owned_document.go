@@ -239,6 +239,17 @@ func (d *ownedDocument) PrepareClose() bool {
 	return !d.isClosing && !d.hasDutyIn(phaseRunning) && d.split.SaveMarks()
 }
 
+// CanDeferDuties implements document.Observer.
+func (d *ownedDocument) CanDeferDuties() bool {
+	for duty, worker := range d.scheduler.workers {
+		_, needsNoOwner := worker.(CheckpointWorker)
+		if phase := d.duties[duty].phase; d.isEnabled(wire.Duty(duty)) && phase != phaseSettled && (phase != phasePending || !needsNoOwner) {
+			return false
+		}
+	}
+	return true
+}
+
 // hasFailed reports whether a task for the pending changes has failed.
 func (s *dutyState) hasFailed() bool { return s.retryAt > max(s.pendingSince, 0) }
 

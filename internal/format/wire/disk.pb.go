@@ -310,9 +310,11 @@ type ClosedTerm struct {
 	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Has a bit for each member that has synced the whole log, by its index in the configuration.
-	StoredMask    uint64 `protobuf:"varint,3,opt,name=stored_mask,json=storedMask,proto3" json:"stored_mask,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoredMask uint64 `protobuf:"varint,3,opt,name=stored_mask,json=storedMask,proto3" json:"stored_mask,omitempty"`
+	// If the close preceded the idle timeout, the second of the boot's clock until which the next one does not.
+	RetainUntilSecond uint32 `protobuf:"varint,4,opt,name=retain_until_second,json=retainUntilSecond,proto3" json:"retain_until_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClosedTerm) Reset() {
@@ -362,6 +364,13 @@ func (x *ClosedTerm) GetTerm() uint64 {
 func (x *ClosedTerm) GetStoredMask() uint64 {
 	if x != nil {
 		return x.StoredMask
+	}
+	return 0
+}
+
+func (x *ClosedTerm) GetRetainUntilSecond() uint32 {
+	if x != nil {
+		return x.RetainUntilSecond
 	}
 	return 0
 }
@@ -2128,13 +2137,14 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x12settled_generation\x18\xd5\x02 \x01(\x04R\x11settledGeneration\x12$\n" +
 	"\runlogged_mark\x18\xa4\x03 \x01(\fR\funloggedMark\x12-\n" +
 	"\x12settled_archive_id\x18\xf4\x03 \x01(\x06R\x10settledArchiveId\x12\x19\n" +
-	"\asummary\x18\xdc\x01 \x01(\fR\asummary\"Z\n" +
+	"\asummary\x18\xdc\x01 \x01(\fR\asummary\"\x8a\x01\n" +
 	"\n" +
 	"ClosedTerm\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vstored_mask\x18\x03 \x01(\x04R\n" +
-	"storedMask\"^\n" +
+	"storedMask\x12.\n" +
+	"\x13retain_until_second\x18\x04 \x01(\rR\x11retainUntilSecond\"^\n" +
 	"\rRecoveryMarks\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x06R\tpositions\x12\x16\n" +

@@ -86,6 +86,7 @@ func (m *ClosedTerm) CloneVT() *ClosedTerm {
 	r.BootId = m.BootId
 	r.Term = m.Term
 	r.StoredMask = m.StoredMask
+	r.RetainUntilSecond = m.RetainUntilSecond
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -929,6 +930,11 @@ func (m *ClosedTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetainUntilSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainUntilSecond))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.StoredMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredMask))
@@ -2819,6 +2825,9 @@ func (m *ClosedTerm) SizeVT() (n int) {
 	if m.StoredMask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredMask))
 	}
+	if m.RetainUntilSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainUntilSecond))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4173,6 +4182,25 @@ func (m *ClosedTerm) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StoredMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainUntilSecond", wireType)
+			}
+			m.RetainUntilSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainUntilSecond |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

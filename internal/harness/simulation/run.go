@@ -70,6 +70,7 @@ func drawClusterConfig(seed uint64) clusterConfig {
 		fabric: fabric.Config{
 			ReplicaCount:      []int{3, 3, 3, 5}[random.IntN(4)],
 			StartsUnfinalized: seed%4 == 0,
+			EvictionCount:     int(seed % 5 / 3),
 			Placement:         placement.Config{Policy: []placement.Policy{nil, baseline.Static{}}[random.IntN(2)]},
 		},
 	}

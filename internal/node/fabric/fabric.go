@@ -57,6 +57,8 @@ type Config struct {
 	UpgradeNodes []string
 	// InitialShards restricts the home shards that Initialize creates. It is for simulations.
 	InitialShards []int
+	// EvictionCount is for replication.Engine.SetEvictionCount.
+	EvictionCount int
 	// StartsUnfinalized makes Initialize create a cluster that is in the middle of an upgrade. It is for simulations.
 	StartsUnfinalized bool
 	Observer          Observer
@@ -154,6 +156,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.revocations = revocation.NewRegistry(env, f.links, f.overlay, config.Revocations)
 	archives := archive.NewRegistry(env, f.links, f.overlay, f.membership)
 	f.engine = replication.NewEngine(env, f.links, handler, handler)
+	f.engine.SetEvictionCount(config.EvictionCount)
 	f.recovery = recovery.New(env, f.links, f.membership, f.engine, handler)
 	f.migrator = migration.New(env, f.links, f.engine, migration.Config{BytesPerSecond: config.TransferBytesPerSecond}, handler)
 	f.router = routing.NewRouter(env, f.links, f.overlay, f.engine, handler)
