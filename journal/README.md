@@ -37,6 +37,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [coordinates.md](decisions/coordinates.md): network coordinates that converge in seconds.
 - [cluster-state.md](decisions/cluster-state.md): spreading boots and removals ahead of the messages that depend on them.
 - [node-identity.md](decisions/node-identity.md): which process holds a node's name, and which site and cluster it belongs to.
+- [stolen-machine.md](decisions/stolen-machine.md): who signs which entry of the cluster state, and what that costs.
+- [provisioning.md](decisions/provisioning.md): the format of an inventory, and resuming a backup.
 - [token-revocation.md](decisions/token-revocation.md): ending a user's sessions at every site, with bounded state.
 
 ### Consensus

@@ -38,3 +38,8 @@ an entry more than 10 minutes ahead, so that ends soon after its lockout.
 `iat` counts seconds, so a token that is issued in the second of the revocation is refused. The answer waits for the next second. Sessions
 ended at once in the first version. The TypeScript test of a user who still gets tokens showed the flaw: the library asked for a new one within the same second, which was refused too, and that ended the session for good.
 Sessions now end in the next second as well. A delay in each library was the alternative, but it would not cover Hocuspocus providers.
+
+## Measurements
+
+On 100 processes at 50 emulated sites, with a y-websocket client at every node, the last connection closed 364 to 403 ms after the request, in four rounds. All four requests fell late in their second,
+and an early one adds up to 0.8 s. A client that ignored the close frame and kept typing had nothing stored that it typed later than 310 ms after the request.
