@@ -94,8 +94,7 @@ func (p *Placer) HandleEdits(replica *replication.Replica, entrySite string, edi
 	}
 	t.editCount += len(edits.Edits)
 	switch hasChanged := t.recordEdits(entrySite, edits, p.env.Clock.Now()); {
-	case t.editCount == 1 && len(t.entries) == 1 && entrySite == p.env.Self.Site && p.followsEditors():
-		// One local edit justifies no move, and many opens have no other.
+	case t.hasOnlyLocalOpen():
 	case hasChanged:
 		t.timer.RunWithin(0)
 	case t.isStable:
@@ -123,10 +122,18 @@ func (p *Placer) HandleEditorChange(replica *replication.Replica) {
 		reports[e] = report
 	})
 	for _, e := range t.entries {
-		if t.setEditors(e, reports[e], p.env.Clock.Now()) {
+		if t.setEditors(e, reports[e], p.env.Clock.Now()) && !t.hasOnlyLocalOpen() {
 			t.timer.RunWithin(0)
 		}
 	}
+}
+
+// hasOnlyLocalOpen reports whether the document has had at most one edit, and no editor at another site. That justifies no
+// move, and many opens end with it, so it needs no review.
+func (t *tracker) hasOnlyLocalOpen() bool {
+	p := t.placer
+	return t.editCount <= 1 && len(t.entries) == 1 && t.entries[0].site == p.env.Self.Site && p.followsEditors() &&
+		!p.overlay.LocalSite().HasImpairedNode()
 }
 
 // HandleEditorLoss notes that a link failure is about to end the subscription of site.

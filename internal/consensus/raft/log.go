@@ -7,6 +7,8 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
+const maxFirstCommandBytes = 1 << 10
+
 // Position identifies a log entry.
 type Position struct {
 	Term, Index uint64
@@ -35,6 +37,9 @@ type Log struct {
 	unapplied                []*wire.Entry
 	// The entries in [termStartIndex, applied] are known to have one term.
 	termStartIndex uint64
+	// firstCommand is the last applied entry if that is small and the second of its term, and otherwise nil. After an election, the
+	// farther follower is still being probed when that entry commits, so its append would have to read the store.
+	firstCommand *wire.Entry
 }
 
 // NewLog returns the log in which the entries of unapplied follow the position applied.
@@ -92,7 +97,9 @@ func (l *Log) takeNextUnapplied() *wire.Entry {
 	if entry.Term != l.applied.Term {
 		l.termStartIndex = entry.Index
 	}
-	l.applied = getPosition(entry)
+	if l.applied, l.firstCommand = getPosition(entry), nil; entry.Index == l.termStartIndex+1 && len(entry.Data) <= maxFirstCommandBytes {
+		l.firstCommand = entry
+	}
 	return entry
 }
 
@@ -121,10 +128,15 @@ func (b *batchSize) addPrefix(entries []*wire.Entry) []*wire.Entry {
 
 // readBatch returns the entries for an append that starts at an index in (truncated, last], and the size of their data.
 func (l *Log) readBatch(start uint64) (entries []*wire.Entry, sizeBytes int, isReadable bool) {
+	var size batchSize
+	if start == l.applied.Index && l.firstCommand != nil {
+		size.addEntry(l.firstCommand)
+		entries = append([]*wire.Entry{l.firstCommand}, size.addPrefix(l.unapplied)...)
+		return entries, size.sizeBytes, true
+	}
 	if start <= l.applied.Index {
 		return l.readStoredBatch(start)
 	}
-	var size batchSize
 	entries = size.addPrefix(l.unapplied[start-l.applied.Index-1:])
 	return entries, size.sizeBytes, true
 }

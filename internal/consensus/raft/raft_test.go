@@ -47,9 +47,17 @@ func TestAppendDoesNotSkipAStoredEntryThatDoesNotFit(t *testing.T) {
 
 func TestDamagedEntriesAreNotSent(t *testing.T) {
 	f := newLeaderFixture()
-	f.commitCommand(1)
+	f.commitCommand(maxFirstCommandBytes + 1)
 	f.isDamaged = true
 	require.Empty(t, f.receiveMessage(raftpb.MsgAppResp, 3, 2))
+}
+
+func TestFirstCommandOfATermReachesASlowFollowerWithoutTheStore(t *testing.T) {
+	f := newLeaderFixture()
+	f.commitCommand(1)
+	f.proposeCommand(1)
+	f.isDamaged = true
+	require.Equal(t, [][]uint64{{3, 4}}, listIndexes(f.receiveMessage(raftpb.MsgAppResp, 3, 2)))
 }
 
 func TestThrottledMemberReceivesNothingUntilEndThrottle(t *testing.T) {
