@@ -150,6 +150,7 @@ func (c *Client) runRace(ctx context.Context, r *race) {
 		for c.mustDelayRace(r) && waitFor(ctx, hedgeDelay, nil) {
 			continue
 		}
+		c.requestWarning()
 		if round == 0 && r.preference != nil {
 			go c.retryPreferredSite(ctx, r)
 		}

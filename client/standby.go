@@ -73,7 +73,7 @@ func (c *Client) stopStandby() {
 // keepStandby runs without c.mutex until stopStandby.
 func (c *Client) keepStandby(ctx context.Context, k *standbyKeeper, delay time.Duration) {
 	for failureCount := 0; waitFor(ctx, addJitter(delay), nil); failureCount++ {
-		for processDialCount.Load() >= maxDialCountForStandby && waitFor(ctx, addJitter(standbyDelay), nil) {
+		for c.mustDelayStandby(k) && waitFor(ctx, addJitter(standbyDelay), nil) {
 			continue
 		}
 		delay = min(standbyBackoffFactor*delay, maxStandbyDelay)
@@ -85,6 +85,13 @@ func (c *Client) keepStandby(ctx context.Context, k *standbyKeeper, delay time.D
 			delay, failureCount = failoverStandbyDelay, -1
 		}
 	}
+}
+
+// mustDelayStandby reports whether a handshake would add to a load. Waiting costs no node anything, so it adds no backoff.
+func (c *Client) mustDelayStandby(k *standbyKeeper) bool {
+	c.mutex.Lock()
+	defer c.unlock()
+	return processDialCount.Load() >= maxDialCountForStandby || k.primary.delaysPings()
 }
 
 func (c *Client) dialStandby(ctx context.Context, k *standbyKeeper, failureCount int) (*connection, error) {
@@ -115,7 +122,7 @@ func (c *Client) dialStandby(ctx context.Context, k *standbyKeeper, failureCount
 func (c *Client) chooseStandbyNode(k *standbyKeeper, failureCount int) (baseURL, query string) {
 	c.mutex.Lock()
 	defer c.unlock()
-	if !c.confirmStandbyNeed(k) || c.connection != k.primary || k.primary.wasRecentlyBusy() {
+	if !c.confirmStandbyNeed(k) || c.connection != k.primary {
 		return "", ""
 	}
 	var sites []standby.Site
@@ -170,6 +177,15 @@ func (c *connection) sendStandby(body *protocol.Standby) {
 func (c *Client) reportToStandby(silence time.Duration) {
 	if k := c.standby; k != nil && k.spare != nil && k.spare.ctx.Err() == nil && !c.isTransferring() {
 		k.spare.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_PrimarySilenceMs{PrimarySilenceMs: uint32(max(1, silence.Milliseconds()))}})
+	}
+}
+
+// requestWarning precedes the dials that replace a lost connection. If its node has failed, the standby says so within an RTT.
+func (c *Client) requestWarning() {
+	c.mutex.Lock()
+	defer c.unlock()
+	if k := c.standby; c.connection == nil && k != nil && k.spare != nil && k.spare.ctx.Err() == nil {
+		k.spare.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_PrimarySilenceMs{}})
 	}
 }
 

@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client"
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
 )
@@ -73,6 +76,57 @@ func TestStandbyTakesOverWithoutAHandshake(t *testing.T) {
 			sessions := f.ListSessions("notes")
 			require.Equal(t, "paris", sessions[len(sessions)-1].SuspectedSite)
 		})
+	}
+}
+
+func TestClientThatHasLostItsNodeAsksItsStandbyForTheWarning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dials := startScriptedClient(t)
+		acceptDial := func(site string) *scriptedConn {
+			conn, hello := <-dials, newHello(site)
+			hello.GetHello().AcceptsStandby = new(true)
+			sendFrame(conn, hello)
+			return conn
+		}
+		primary := acceptDial("paris")
+		_, err := c.Open("notes", client.SessionOptions{})
+		require.NoError(t, err)
+		sendFrame(primary, newOpened(primary.takeMessages()[0].Id, 0))
+		go answerPings(t.Context(), primary)
+		spare := acceptDial("london")
+		require.NotNil(t, spare.takeOnlyMessage(t).GetStandby())
+
+		primary.Close()
+		<-dials
+		require.IsType(t, &protocol.ClientMessage_PrimarySilenceMs{}, spare.takeOnlyMessage(t).Body)
+	})
+}
+
+func TestBusyNoticeDelaysTheStandbyOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dials := startScriptedClient(t)
+		primary, hello := <-dials, newHello("paris")
+		hello.GetHello().AcceptsStandby = new(true)
+		sendFrame(primary, hello)
+		_, err := c.Open("notes", client.SessionOptions{})
+		require.NoError(t, err)
+		busy := &protocol.ServerMessage{Body: &protocol.ServerMessage_Busy{Busy: &protocol.Busy{DurationMs: 1000}}}
+		sendFrame(primary, newOpened(primary.takeMessages()[0].Id, 0), busy)
+		go answerPings(t.Context(), primary)
+		noticeAt := time.Now()
+		require.Equal(t, "london:80", (<-dials).address)
+		require.InDelta(t, 8, time.Since(noticeAt).Seconds(), 2)
+	})
+}
+
+func answerPings(ctx context.Context, conn *scriptedConn) {
+	for {
+		select {
+		case message := <-conn.received:
+			sendFrame(conn, &protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: &protocol.Pong{Nonce: message.GetPing().GetNonce()}}})
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

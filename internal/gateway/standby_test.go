@@ -39,6 +39,17 @@ func TestStandbyGetsOnlyTheWarningsAboutItsNode(t *testing.T) {
 	require.Equal(t, protocol.StandbyWarning_STANDBY_WARNING_FAILED, s.readMessage().GetStandbyWarning())
 }
 
+func TestStandbyThatAsksDuringAFailureIsWarnedAtOnce(t *testing.T) {
+	f := startStandbyGateway(t)
+	s := f.dialStandby()
+	s.sendMessages(`primary_silence_ms: 0`, `ping {nonce: 2}`)
+	require.NotNil(t, s.readMessage().GetPong())
+	f.WarnStandbys("paris", "paris-1", true)
+	require.Equal(t, protocol.StandbyWarning_STANDBY_WARNING_FAILED, s.readMessage().GetStandbyWarning())
+	s.sendMessages(`primary_silence_ms: 0`)
+	require.Equal(t, protocol.StandbyWarning_STANDBY_WARNING_FAILED, s.readMessage().GetStandbyWarning())
+}
+
 func TestStandbyKeepsNoOtherClientOut(t *testing.T) {
 	f := startStandbyGateway(t)
 	evicted := f.dialStandby()

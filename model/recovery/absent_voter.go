@@ -1,7 +1,5 @@
 package main
 
-import "slices"
-
 // A guarded home shard of five recovers from a crash without one voter (rule 19). That needs two further rules: a
 // move must be known to a voter that such a survey reaches (rule 20), and no vote or acknowledgement outlasts its boot (rule 21).
 
@@ -120,7 +118,6 @@ func listAbsentVoterExperiments() (experiments []experiment) {
 		{"ABCDE boots=2 stops=1 rollbacks=2 edits=1 no-crashes", nil},
 		{moveScope, []string{"B commits #2.* on ABCE$", "B commits #3.* on ABE$"}},
 		{"ABCDE>ABEFD rollbacks=2 no-crashes narrow", firstMove[:2]},
-		{secondMoveScope, slices.Concat(firstMove, []string{"B commits #6.* on ABEF$"})},
 	} {
 		added := addSearch("larger scope", larger.scopeText, "", keepRules, larger.prefix...)
 		added.isLong, added.checksOnlySafety = true, true

@@ -14,8 +14,10 @@ const (
 	// A node takes standby connections below maxStandbyOccupancy of its limit on connections. Above
 	// minEvictionOccupancy each handshake closes one, so they never keep another client out.
 	maxStandbyOccupancy, minEvictionOccupancy = 0.5, 0.75
-	// The warned clients all open their documents, so a batch is a fraction of what a node opens in the pause after it.
-	warningBatchSize, warningBatchPause = 64, 50 * time.Millisecond
+	// The warned clients all open their documents, which costs warningBatchCost for a batch. The pause after it grows with the node's delay.
+	warningBatchSize, warningBatchCost, maxWarningPause = 64, 10 * time.Millisecond, 50 * time.Millisecond
+	// failureLifetime exceeds the time between two batches, also at a node that is short of CPU time.
+	failureLifetime = time.Second
 	// minReportInterval separates the reports about one node that reach the event loop.
 	minReportInterval = 20 * time.Millisecond
 )
@@ -34,6 +36,8 @@ type standbyGroup struct {
 	// connections has the time of each one's last report.
 	connections map[*connection]time.Time
 	reportedAt  time.Time
+	// failedAt is when the last batch of warnings about a failure was sent.
+	failedAt time.Time
 }
 
 // standbySet holds the standby connections. The fabric watches each node that has any.
@@ -88,22 +92,32 @@ func (c *connection) handleStandby(standby *protocol.Standby) error {
 	return nil
 }
 
-// handleSilenceReport ignores a connection that is no standby, because the node may just have evicted it.
+// handleSilenceReport warns a client that waits ahead of the crowd, so that it needs no handshake.
 func (c *connection) handleSilenceReport(silenceMs uint32) {
-	if c.primary == nil {
-		return
+	if c.primary != nil && c.recordSilenceReport(silenceMs) {
+		c.sendWarning(protocol.StandbyWarning_STANDBY_WARNING_FAILED)
 	}
+}
+
+// recordSilenceReport ignores a connection that is no standby, because the node may just have evicted it.
+func (c *connection) recordSilenceReport(silenceMs uint32) (hasFailed bool) {
 	c.standbys.mutex.Lock()
 	defer c.standbys.mutex.Unlock()
 	if _, isStandby := c.standbys.listConnections(*c.primary)[c]; !isStandby {
-		return
+		return false
 	}
 	group := c.standbys.byPrimary[*c.primary]
 	group.connections[c] = time.Now()
-	if time.Since(group.reportedAt) >= minReportInterval {
+	if silenceMs > 0 && time.Since(group.reportedAt) >= minReportInterval {
 		group.reportedAt = time.Now()
 		c.config.Watcher.HandleClientReport(c.primary.site, c.primary.name, time.Duration(silenceMs)*time.Millisecond)
 	}
+	return time.Since(group.failedAt) < failureLifetime
+}
+
+func (c *connection) sendWarning(warning protocol.StandbyWarning) {
+	c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_StandbyWarning{StandbyWarning: warning}})
+	c.socket.FlushUnlessHung()
 }
 
 func (c *connection) endStandby() {
@@ -164,15 +178,23 @@ func (h *Handler) WarnStandbys(site, node string, hasFailed bool) {
 	h.standbys.mutex.Unlock()
 	// Those who have just reported the silence are waiting for an answer.
 	connections := slices.SortedFunc(maps.Keys(reportTimes), func(a, b *connection) int { return reportTimes[b].Compare(reportTimes[a]) })
-	body := &protocol.ServerMessage_StandbyWarning{StandbyWarning: protocol.StandbyWarning_STANDBY_WARNING_SILENT}
-	if hasFailed {
-		body.StandbyWarning = protocol.StandbyWarning_STANDBY_WARNING_FAILED
-	}
-	for index, c := range connections {
-		if index > 0 && index%warningBatchSize == 0 {
-			time.Sleep(warningBatchPause)
+	for batch := range slices.Chunk(connections, warningBatchSize) {
+		warning := protocol.StandbyWarning_STANDBY_WARNING_SILENT
+		if hasFailed {
+			warning = protocol.StandbyWarning_STANDBY_WARNING_FAILED
+			h.recordFailure(primaryNode{site, node})
 		}
-		c.enqueueMessage(&protocol.ServerMessage{Body: body})
-		c.socket.FlushUnlessHung()
+		for _, c := range batch {
+			c.sendWarning(warning)
+		}
+		time.Sleep(min(h.config.Gate.GetInterval(admission.Read, warningBatchCost), maxWarningPause))
+	}
+}
+
+func (h *Handler) recordFailure(primary primaryNode) {
+	h.standbys.mutex.Lock()
+	defer h.standbys.mutex.Unlock()
+	if group := h.standbys.byPrimary[primary]; group != nil {
+		group.failedAt = time.Now()
 	}
 }

@@ -153,7 +153,7 @@ export class Connector {
         unstableCount = isStable ? 0 : unstableCount + 1;
         if (isStable) backoff.reset();
         next ??= await raceTakeover(standby, signal, (redialSignal) =>
-          this.redial(connection, unstableCount, backoff, redialSignal),
+          this.redial(connection, standby, unstableCount, backoff, redialSignal),
         );
       } finally {
         standby.stop(next);
@@ -166,6 +166,7 @@ export class Connector {
   /** `unstableCount` connections in a row, up to `failed`, have ended within STABLE_LIFETIME_MS. */
   private async redial(
     failed: Connection,
+    standby: StandbyKeeper,
     unstableCount: number,
     backoff: Backoff,
     signal: AbortSignal,
@@ -173,6 +174,7 @@ export class Connector {
     signal.throwIfAborted();
     if (unstableCount > MAX_UNSTABLE_COUNT) await sleep(backoff.takeDelayMs(), signal);
     else if (failed.wasIdle && !this.isAwaited()) await this.delayIdleReconnect();
+    standby.requestWarning();
     const plan = this.ranking.planFailover(failed, failed.closeReason!.code);
     // A site that accepts connections and then drops them must not hold the client.
     if (unstableCount > 1) plan.preference = undefined;

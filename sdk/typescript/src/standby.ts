@@ -62,12 +62,17 @@ export class StandbyKeeper {
     this.spare = undefined;
   }
 
+  /** Precedes the dials that replace a lost primary. If its node has failed, the standby says so within an RTT. */
+  requestWarning(): void {
+    if (!this.successor && !this.spare?.closeReason) this.spare?.reportPrimarySilence(0);
+  }
+
   private async keepSpare(): Promise<never> {
     const { signal } = this.controller;
     let delayMs = this.options.isAfterFailure ? FAILOVER_DELAY_MS : DELAY_MS;
     for (let failureCount = 0; ;) {
       await sleep(addJitter(delayMs), signal);
-      if (!this.options.isNeeded() || this.primary.throttle.wasRecentlyBusy) continue;
+      if (!this.options.isNeeded() || this.primary.throttle.delaysPings) continue;
       const spare = await this.dialSpare(failureCount++).catch(() => undefined);
       delayMs = Math.min(BACKOFF_FACTOR * delayMs, MAX_DELAY_MS);
       while (spare && !spare.closeReason) {

@@ -64,7 +64,10 @@ export interface ClientMessage {
   standby?:
     | Standby
     | undefined;
-  /** The node of the Standby has not answered for this long, so this node should check it now. */
+  /**
+   * The node of the Standby has not answered for this long, so this node should check it now. With 0 the client
+   * has lost that node, and only asks for any StandbyWarning ahead of the clients that have not asked.
+   */
   primarySilenceMs?:
     | number
     | undefined;
