@@ -69,10 +69,12 @@ var blockingFaults = map[string]func(s *script) *world.Node{
 	},
 }
 
+// blockHomeShard leaves a majority running, which would recover without one voter.
 func (s *script) blockHomeShard() (awaited *world.Node) {
 	voters := s.listShardVoters()
+	voters[3].CutPower()
 	voters[4].CutPower()
-	s.restartNodes(voters[:4]...)
+	s.restartNodes(voters[:3]...)
 	return voters[4]
 }
 

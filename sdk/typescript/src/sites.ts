@@ -62,6 +62,10 @@ export class SiteRanking {
     public documentId?: string,
   ) {}
 
+  get isAvoidingAnySite(): boolean {
+    return performance.now() < Math.max(...this.returnTimes.values());
+  }
+
   /** Reports whether `site` has sent the client away, for a time that has not ended. */
   isAvoided(site: Site): boolean {
     return performance.now() < (this.returnTimes.get(site.name) ?? 0);
