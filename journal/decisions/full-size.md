@@ -7,3 +7,92 @@ One 32-core machine carries about a twentieth of the workday with its clients, a
 1. **The busiest region at its true density.** Mexico City has 5% of the users, and Monterrey gets 8% of all replicas. Do two two-core nodes a site carry
    37,000 sessions and 800,000 replicas each, and how long does loading take there? That is 12.6% of the load on 18 edge sites, and it needs about 50 busy cores.
 2. **The whole workday,** on 606 nodes: are the scenario's bounds met, and where does the time go? Then the bad day.
+
+## Where the time goes
+
+One run of `workday` at b66e130b, with seed 1: 303 sites, 624 nodes, 20,002,616 documents, 746,290 TLS connections and 150,182 edits a second for 300 s. It had real syncs, the feed, and
+an archive on one SeaweedFS host, which was configured after the load (`--defer-archive`). The 96 hosts were 8-core virtual machines whose traffic passes through user-space tunnels.
+
+A site had two nodes with two processors and `memory_mb = 3072`. The hosts allowed 20,000 open files a process and refused a higher limit, so a node held 10,435 WebSockets. Seven sites
+therefore had more nodes: Mexico City, Istanbul, London, Newark and Las Vegas four, and Querétaro and Guadalajara six.
+
+All 45,054,657 edits were acknowledged. The final check was stopped after 2.1 million documents, which had no lost, doubled or reordered edit.
+
+| phase | limit | half of the hosts | 90% | last | nodes | clients | kernel and tunnels | steal | disk | idle | waiting for other hosts |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Start and `init` | 3 s | 24 s | 24 s | 26 s | 6% | 0% | 6% | 11% | 0% | 69% | 7% |
+| Load 20 million documents | 17 s | 443 s | 624 s | 853 s | 21% | 3% | 9% | 13% | 1% | 24% | 28% |
+| Open 746,000 sessions, from each host's own start | 4 s | 11 s | 22 s | 109 s | 28% | 28% | 10% | 19% | 0% | 14% | |
+| Warm up, run and drain | 320 s | 341 s | 348 s | 352 s | 26% | 15% | 10% | 18% | 2% | 27% | 2% |
+
+The percentages divide the processors' time until 90% of the hosts had finished, from `/proc`. "Kernel and tunnels" is the cost of sending outside the processes: 679 GB during the load, and 364 GB during the run.
+
+| request, ms | limit, p50 / p99 | p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| Ack | 14 / 178 | 34 | 2,020 | 31,808 |
+| Delivery, above its floor | 0 | 36 | 1,748 | 31,616 |
+| Open, above its floor | 0 | 60 | 4,624 | 77,568 |
+| Typist's failover after the crash of Mexico City; the pause of Monterrey; the isolation of Riyadh | about 100; 290; 290 | 2,520; 215; 157 | 76,032; 5,968; 1,024 | |
+| Node CPU for an edit, µs | 85 to 340 | 1,399 | | |
+
+**The limits.** An ack's is the bench's floor: the distances, with the owner at the site of the lowest mean latency. The others are estimates. The start needs about ten round trips across the world. In the load, each of
+Monterrey's nodes stores 800,000 replicas of about 4 KB, which takes 17 s at the 200 MB/s that these disks reached. The CPU time at the estimated floors of an open, an edit, a close and a registration, about 75 µs, would be 2 s
+on 768 cores; the nodes took 5 ms for each document. An open needs about 1 ms for the handshake at each end, and the busiest host has 18,000. The [floors of an edit's CPU time](cpu-per-edit.md) are for a hot and a typical node.
+
+**Where slow appends waited.** Of the time of the appends that took over 500 ms at their entry node, 32% was in its queue, 23% in routing and retries, 18% in the network, 8% in syncs, 7% in transfers, 6% in replication and 4% in the
+owner's queue. These are the nodes' sampled [slow-request lines](../../docs/reference/status.md#slow-requests), weighted by the lines that each suppressed.
+
+| CPU steal of a host | hosts | CPU use | solo editors' excess, p50 | p90 | p99 | sync p99 |
+|---|---|---|---|---|---|---|
+| Below 5% | 9 | 55% | 11 ms | 39 ms | 170 ms | 5 ms |
+| 5 to 10% | 15 | 61% | 11 ms | 36 ms | 124 ms | 12 ms |
+| 10 to 20% | 39 | 55% | 11 ms | 37 ms | 147 ms | 13 ms |
+| 20 to 30% | 15 | 49% | 18 ms | 70 ms | 282 ms | 19 ms |
+| Above 30% | 18 | 42% | 31 ms | 140 ms | 534 ms | 32 ms |
+
+These are medians over the hosts. A host's replicas are often on another host, so even the first row includes others' steal.
+
+### Why the last ones were last
+
+| tail | cause | kind |
+|---|---|---|
+| Half of the hosts loaded nothing for three minutes | Every creation in the lower half of the key space piled up at `thessaloniki-1`, whose delay reached 9.7 s. It recovered only when it was paused by hand, and the other loaders were then throttled by hand. [The collapse](../bugs/home-shard-collapse.md) | Waiting for others |
+| The last host of the load | That node is a follower for Istanbul's two nodes and its smaller neighbours, and shared 8 cores with them. Mexico City's hosts, which had 2.4 times the mean of documents, came next | More work |
+| Acks of up to 127 s in Hong Kong, without a fault | Its host had 24% steal. The nodes judged by their CPU time that they were lightly loaded, and stayed on one processor at 0.3 to 0.5 cores with queues of seconds | A slower machine |
+| 43,528 writes missed P5, by up to 276 s, nearly all around Mexico City | The probes share one token. Steal made the nodes' delay exceed 5 ms in most periods, so that tenant's limit stayed at 0.1 cores while the nodes used 0.5 of two | A fault, and waiting |
+| Failover from Mexico City | 37,000 clients reconnect to two neighbours. Their hosts also ran those clients' handshakes, and one had 35% steal | A fault |
+| 6,571 false failovers | Not traced. They came in bursts from single sites on hosts of every steal. One host's disks stalled together, so pauses of whole virtual machines are the likely cause | A slower machine |
+
+Seven acks came 5 ms sooner than their distance allows, which the bench reports as `single_domain_ack`. All were on one host, whose 95 concurrent probes had measured 5.8 ms to the others instead of about 1 ms, and the
+emulation subtracts that. It now probes two hosts at a time. In the final check, at least eight y-websocket clients did not receive the last write within 10 s.
+
+## Before that run
+
+| run | what it showed | change |
+|---|---|---|
+| The busiest region, first attempt | Host names in `--hosts` had stopped working, since nodes resolve a name before the emulated network sees it | The emulated network resolves nothing |
+| The same, second | 500 documents a second on a host. 42% of a node's CPU was reads of absent keys: a home shard's values shared one Bloom filter key, so each read decoded a block of every table in level 0 | [Below](#reads-of-absent-keys) |
+| The same, third | 1,400 a second at first, falling to 800. Level 0 grew to about 60 tables, because compactions yield to the event loop, which the deep level slows. One generator was refused for 30 s while others were served | Flushes in three parts |
+| The same, fourth: 2.5 million documents, 18,800 edits a second, 12 hosts at 55% CPU and 6% steal | Loading took 369 s. Ack p50 was 26 ms without faults, against a floor of 14.5. After Mexico City's crash, y-websocket clients waited a median of 46 s at a neighbour that was full. Restarted nodes needed 5 to 8 s to start and 18 to 31 s more to recover. Adding the stored documents to the archive doubled the nodes' CPU time | Clients leave a node that refuses them; the archive's backfill is paced |
+| Full size, first attempt | Hosts with 19 small sites were saturated by their home shards, every loader waited for those, and one gave up | The layout weighs nodes more, and hosts load in proportion to their documents |
+
+### Reads of absent keys
+
+| change | reads' share of the busiest node's CPU while it loads |
+|---|---|
+| None | 42% on the hosts |
+| A shard's values are indexed by whole keys | 28% on one busy machine |
+| Forwarding pointers are filtered in memory, and the cache grows with `memory_mb` | 12% there |
+| Both, and [only a shard's owner reads](change-feed.md) | 22% on the hosts, with twice as many tables |
+| Documents are flushed apart from the catalog and the shards | 13% on the hosts |
+
+The filter's key is a function of the stored key, and older tables must keep theirs. Every release has drawn odd storage IDs, so even ones are free. The first rule, "any even ID", failed the test of the released
+formats, whose synthetic stores have even IDs. The rule is now "even, and in the shards' own range". An in-memory filter for each shard was rejected: it needs a scan at each start, and does nothing for keys that exist.
+
+## What stands in the way
+
+- **The hosts.** With 15% steal at the median, the goal of 10 ms above the floor at p99 cannot be tested on them: the load generators alone lag by 35 ms at p99.
+- **Home shards are uneven.** A shard belongs to the next site on the ring, and all shards of one site fall into one node's range. With these 303 names, Nairobi owns 22 of the 1,024, 67 sites own none, and an even share is 1.6
+  for each node. Creations are thus limited to about 50 times what one node registers, whatever the number of nodes. Rotating the owner among a shard's five voters should halve that; it is not built.
+- **Followers are uneven.** The two nearest failure domains get the replicas, so Monterrey has 1% of the users and 8% of the replicas. An ack waits only for the nearest, so the third replica could go to a less loaded site; that is not built either.
+- **Loading is most of a run's cost.** This run took 320 core-hours, of which the load took 190.

@@ -12,7 +12,11 @@ import (
 	"github.com/bivane/fabric/internal/node/config"
 )
 
-const hostRTTSampleCount = 20
+const (
+	hostRTTSampleCount = 20
+	// More concurrent probes queue behind each other. An RTT that is too high shortens the emulated paths below their distance.
+	maxConcurrentProbes = 2
+)
 
 // MeasureHostRTT returns the least TCP connect time from hosts[hostIndex] to the other hosts, which
 // must call it with the same port. It accepts their connections until ctx ends.
@@ -30,8 +34,8 @@ func MeasureHostRTT(ctx context.Context, hosts []string, hostIndex, port int) (t
 
 	var mutex sync.Mutex
 	var samples []time.Duration
-	others := slices.Delete(slices.Clone(hosts), hostIndex, hostIndex+1)
-	err = forEach(ctx, others, maxConcurrentRequests, func(host string, ctx context.Context) error {
+	others := slices.Concat(hosts[hostIndex+1:], hosts[:hostIndex])
+	err = forEach(ctx, others, maxConcurrentProbes, func(host string, ctx context.Context) error {
 		hostSamples, err := sampleConnectTimes(ctx, net.JoinHostPort(host, strconv.Itoa(port)))
 		mutex.Lock()
 		defer mutex.Unlock()
