@@ -69,6 +69,8 @@ type readerState struct {
 	early []byte
 	// startedAt is the Hub.getTime at which run has last started.
 	startedAt time.Duration
+	// inputWait is the wait of the input for the run that started at measuredAt.
+	inputWait, measuredAt time.Duration
 	// isBetweenFrames makes a read fail with errNoInput instead of waiting.
 	isBetweenFrames bool
 	// deadline, unless it is zero, replaces idleTimeout in the middle of a message.
@@ -100,12 +102,17 @@ func (c *Conn) handleInput(mayHaveEnded bool) {
 // GetInputWait returns how long the current message has waited in the socket, or 0 if that was brief. It counts toward
 // the deadline of a request. Only the Receiver calls it.
 func (c *Conn) GetInputWait() time.Duration {
-	wait := c.reader.startedAt - c.reader.scheduledAt
-	if c.hub.mayHaveStalled(c.reader.scheduledAt) {
-		wait = max(wait, getPeerState(c.output.Stream).idleTime)
-	}
 	// What a reader finds long after its start has arrived since then.
-	if wait >= admission.BusyDelay && c.hub.getTime() < c.reader.startedAt+admission.BusyDelay {
+	if c.hub.getTime() >= c.reader.startedAt+admission.BusyDelay {
+		return 0
+	}
+	if c.reader.measuredAt != c.reader.startedAt {
+		c.reader.measuredAt, c.reader.inputWait = c.reader.startedAt, c.reader.startedAt-c.reader.scheduledAt
+		if c.hub.mayHaveStalled(c.reader.scheduledAt) {
+			c.reader.inputWait = max(c.reader.inputWait, getPeerState(c.output.Stream).idleTime)
+		}
+	}
+	if wait := c.reader.inputWait; wait >= admission.BusyDelay {
 		return wait
 	}
 	return 0
