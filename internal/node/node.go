@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/format/allocation"
@@ -155,7 +156,7 @@ func (n *node) serveUntil(ctx context.Context, loadPlatform PlatformLoader) erro
 	n.logger.Info("node started", "version", version.Get(), "failure_domain", n.self.FailureDomain,
 		"peer_address", n.self.Address, "client_url", n.config.ClientAdvertise, "admin_url", n.config.AdminAdvertise,
 		"max_connections", n.getMaxWebSockets())
-	go processors.Scale()
+	go processors.Scale(func() time.Duration { return n.loop.Admission().GetDelay(admission.Read) })
 	n.runPeriodicTasks(ctx, reloadRequests)
 	n.stopGracefully()
 	return nil

@@ -24,25 +24,34 @@ const (
 	// maxHeapGrowth is the fraction of the heap's growth toward its goal at which a collection is near. The runtime starts
 	// one at 0.95 if the process allocates slowly, and runtime.GOMAXPROCS then blocks until that collection has ended.
 	maxHeapGrowth = 0.88
-	// lightSampleCount consecutive samples within these bounds select one processor.
-	lightSampleCount = 3
+	// A process whose threads wait for a core or a disk is overloaded at any utilization. Its work then waits for over
+	// maxQueueDelay, or its timers are over maxLateness late.
+	maxQueueDelay, maxLateness = 3 * time.Millisecond, 10 * time.Millisecond
+	// lightSampleCount consecutive samples within these bounds select one processor. After a delay it takes delayedSampleCount
+	// more, because the other processors hide its cause.
+	lightSampleCount, delayedSampleCount = 3, 30
 )
 
 // sample describes the process during one interval.
-type sample struct{ utilization, heapGrowth float64 }
+type sample struct {
+	utilization, heapGrowth float64
+	queueDelay, lateness    time.Duration
+}
 
 // policy chooses between one processor and all. The zero value has chosen all.
 type policy struct {
-	// These count the consecutive samples of each kind.
+	// These count the consecutive samples of each kind. lightCount is negative after a delay.
 	lightCount, idleCount int
 }
 
 func (p *policy) addSample(s sample) {
 	switch {
+	case s.queueDelay > maxQueueDelay || s.lateness > maxLateness:
+		*p = policy{lightCount: -delayedSampleCount}
 	case s.utilization < minUtilization:
 		p.idleCount++
 	case s.utilization > maxUtilization || s.heapGrowth > maxHeapGrowth:
-		*p = policy{}
+		*p = policy{lightCount: min(p.lightCount, 0)}
 	default:
 		p.lightCount, p.idleCount = p.lightCount+1, 0
 	}
@@ -62,16 +71,21 @@ func (p *policy) getInterval() time.Duration {
 	return activeInterval
 }
 
-// Scale switches GOMAXPROCS between 1 and its present value, until the process ends.
-func Scale() {
+// Scale switches GOMAXPROCS between 1 and its present value, until the process ends. getQueueDelay returns how long
+// the process's work waits.
+func Scale(getQueueDelay func() time.Duration) {
 	maxCount := runtime.GOMAXPROCS(0)
 	if maxCount == 1 {
 		return
 	}
 	var choice policy
 	for meter := newMeter(); ; {
-		time.Sleep(nonblocking.AlignDelay(choice.getInterval()/2, activeInterval))
-		choice.addSample(meter.takeSample())
+		delay := nonblocking.AlignDelay(choice.getInterval()/2, activeInterval)
+		dueAt := time.Now().Add(delay)
+		time.Sleep(delay)
+		next := meter.takeSample()
+		next.queueDelay, next.lateness = getQueueDelay(), time.Since(dueAt)
+		choice.addSample(next)
 		if choice.usesOneProcessor() {
 			runtime.GOMAXPROCS(1)
 		} else {
@@ -98,5 +112,5 @@ func (m *meter) takeSample() sample {
 	m.sampledAt, m.cpuTime = now, cpuTime
 	runtimemetrics.Read(m.heap)
 	usedBytes, liveBytes, goalBytes := float64(m.heap[0].Value.Uint64()), float64(m.heap[1].Value.Uint64()), float64(m.heap[2].Value.Uint64())
-	return sample{utilization, (usedBytes - liveBytes) / max(goalBytes-liveBytes, 1)}
+	return sample{utilization: utilization, heapGrowth: (usedBytes - liveBytes) / max(goalBytes-liveBytes, 1)}
 }
