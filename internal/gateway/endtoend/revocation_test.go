@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -103,7 +103,7 @@ func TestRevocationEndsEveryKindOfAccessAtAnotherSite(t *testing.T) {
 	require.NoError(t, backend.Revoke(newContext(t), "ann", "team/"))
 
 	require.Equal(t, protocol.CodeTokenRevoked, <-polled)
-	require.NotEqual(t, "ok", <-uploaded)
+	require.NotRegexp(t, "^ok$|deadline exceeded", <-uploaded)
 	for err == nil {
 		_, _, err = socket.Read(newContext(t))
 	}
@@ -115,27 +115,44 @@ func TestRevocationEndsEveryKindOfAccessAtAnotherSite(t *testing.T) {
 	appendEdits(t, elsewhere, "after")
 	_, err = io.Copy(io.Discard, download.Body)
 	require.Error(t, err, "the download continued")
+	require.NotErrorIs(t, err, context.DeadlineExceeded)
 	appendEdits(t, openSession(t, c.connectClient(node, func() string { return c.signToken("ann", "team/", auth.Write) }), "team/c", client.SessionOptions{}), "after")
 	page, err := backend.Read(newContext(t), "team/a", client.ReadOptions{})
 	require.NoError(t, err)
 	require.Len(t, page.Edits, 1)
 }
 
-func TestNodeThatMissedARevocationNeverServesItsToken(t *testing.T) {
-	c := startTokenCluster(t, 5)
-	nodes, token := c.Nodes(), c.signToken("ann", "team/", auth.Write)
-	require.Equal(t, "ok", c.getCode(nodes[0], token, "PUT /v1/docs/team%2Fa", nil))
-	require.NoError(t, c.AddFault(t.Context(), "cut", emulation.Fault{Nodes: []string{nodes[3].Name}, Isolate: true}))
-	require.NoError(t, nodes[4].Kill())
-	require.Equal(t, "ok", c.getCode(nodes[0], c.Token(), "POST /v1/revocations", strings.NewReader(`{"subject": "ann", "prefix": "team"}`)))
+// revokeSubject returns a token of subject that the first node has revoked.
+func (c tokenCluster) revokeSubject(subject string) (token string) {
+	token = c.signToken(subject, "team/", auth.Write)
+	body := strings.NewReader(fmt.Sprintf(`{"subject": %q, "prefix": "team"}`, subject))
+	require.Equal(c.t, "ok", c.getCode(c.Nodes()[0], c.Token(), "POST /v1/revocations", body))
+	return token
+}
 
-	require.NoError(t, errors.Join(nodes[4].Start(), c.RemoveFault(t.Context(), "cut")))
-	for code, ctx := "", newContext(t); code != protocol.CodeTokenRevoked; code = c.getCode(nodes[4], token, "GET /v1/docs/team%2Fa", nil) {
-		require.NotEqual(t, "ok", code)
-		require.NoError(t, ctx.Err())
+func TestNodeThatMissedARevocationNeverServesItsToken(t *testing.T) {
+	c := startTokenCluster(t, 4)
+	node := c.Nodes()[3]
+	// A peer's periodic flood may precede the first request by chance, so the node starts several times.
+	for _, subject := range []string{"ann", "ben", "cai"} {
+		require.NoError(t, node.Kill())
+		token := c.revokeSubject(subject)
+		require.NoError(t, node.Start())
+		for code, ctx := "", newContext(t); code != protocol.CodeTokenRevoked; code = c.getCode(node, token, "POST /v1/docs/team%2Fa/move", nil) {
+			require.NotEqual(t, protocol.CodePermissionDenied, code, "the node has accepted the token, which lacks admin")
+			require.NoError(t, ctx.Err())
+		}
 	}
+}
+
+func TestSiteThatWasCutOffAppliesARevocation(t *testing.T) {
+	c := startTokenCluster(t, 4)
+	node := c.Nodes()[3]
+	require.NoError(t, c.AddFault(t.Context(), "cut", emulation.Fault{Nodes: []string{node.Name}, Isolate: true}))
+	token := c.revokeSubject("ann")
+	require.NoError(t, c.RemoveFault(t.Context(), "cut"))
 	require.Eventually(t, func() bool {
-		return c.getCode(nodes[3], token, "GET /v1/docs/team%2Fa", nil) == protocol.CodeTokenRevoked
+		return c.getCode(node, token, "GET /v1/docs/team%2Fa", nil) == protocol.CodeTokenRevoked
 	}, testTimeout, 50*time.Millisecond)
 }
 
