@@ -22,7 +22,7 @@ func (c *Cluster) CreateTokenKey() ([]string, error) {
 
 // SignToken returns an admin token for all documents. An empty subject omits "sub".
 func (c *Cluster) SignToken(subject string) (string, error) {
-	arguments := []string{"--all", "--permissions", "admin", "--ttl", "720h"}
+	arguments := []string{"--all", "--permissions", "admin", "--ttl", "20h"}
 	if subject != "" {
 		arguments = append(arguments, "--subject", subject)
 	}
