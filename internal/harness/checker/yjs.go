@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // firstYjsClient gives client IDs the five bytes that most random ones have.
@@ -175,7 +176,11 @@ func (r *YjsReader) CountMissing() (count int) {
 }
 
 // FinishSubscription checks that a subscription that had time to catch up has every stored character.
-func (r *YjsReader) FinishSubscription() {
+// A violation quotes events.
+func (r *YjsReader) FinishSubscription(events ...string) {
+	if len(events) > 0 {
+		r.name += " (" + strings.Join(events, "; ") + ")"
+	}
 	r.RecordReopen()
 	r.checkCompleteness(MissedDelivery)
 }

@@ -94,7 +94,7 @@ func (d *document) finishSubscriptions() {
 	for _, member := range slices.Concat(d.members, d.background, d.leftBehind) {
 		if member.isSubscribed() {
 			if member.yjs != nil {
-				member.yjs.reader.FinishSubscription()
+				member.yjs.reader.FinishSubscription(member.yjs.connectionLog...)
 			} else {
 				member.getReader().FinishSubscription()
 			}

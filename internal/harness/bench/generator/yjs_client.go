@@ -3,6 +3,7 @@ package generator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -40,6 +41,8 @@ type yjsClient struct {
 	socket *yjsSocket
 	// isSynced concerns socket, and hasSynced the sockets that the wrapper has replaced with it.
 	isSynced, hasSynced bool
+	// connectionLog has the last events of the client's sockets, for the report of a missed delivery.
+	connectionLog []string
 	// awarenessClocks holds the last clock of each Yjs client, this one included.
 	awarenessClocks map[uint64]uint64
 }
@@ -111,10 +114,12 @@ func (c *yjsClient) runSocket(ctx context.Context, path *connection, failureCoun
 }
 
 // runConnection returns why the connection has ended.
-func (c *yjsClient) runConnection(ctx context.Context, path *connection, baseURL string, runLocked func(func(time.Duration))) error {
+func (c *yjsClient) runConnection(ctx context.Context, path *connection, baseURL string, runLocked func(func(time.Duration))) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	runLocked(func(time.Duration) {
+	defer func() { runLocked(func(now time.Duration) { c.logConnection(now, "ended: %.150v", err) }) }()
+	runLocked(func(now time.Duration) {
+		c.logConnection(now, "dials %s", baseURL)
 		c.socket, c.hasSynced, c.isSynced = nil, c.hasSynced || c.isSynced, false
 		c.reader.RecordReopen()
 	})
@@ -122,7 +127,8 @@ func (c *yjsClient) runConnection(ctx context.Context, path *connection, baseURL
 	if err != nil {
 		return errors.Join(errYjsHandshake, err)
 	}
-	runLocked(func(time.Duration) {
+	runLocked(func(now time.Duration) {
+		c.logConnection(now, "connected")
 		c.socket = socket
 		c.requestSync()
 		c.renewAwareness(socket)
@@ -135,6 +141,12 @@ func (c *yjsClient) runConnection(ctx context.Context, path *connection, baseURL
 		}
 	}
 	return err
+}
+
+func (c *yjsClient) logConnection(now time.Duration, format string, arguments ...any) {
+	const maxEntries = 6
+	entry := fmt.Sprintf("%.1f s ", now.Seconds()) + fmt.Sprintf(format, arguments...)
+	c.connectionLog = append(c.connectionLog[max(0, len(c.connectionLog)+1-maxEntries):], entry)
 }
 
 // requestSync asks for the client's own unconfirmed text too, because the answer confirms it.
@@ -153,6 +165,7 @@ func (c *yjsClient) handleMessage(messageType yjs.MessageType, payload []byte, n
 		c.reader.RecordUpdate(payload, func(client, start, end uint64) { c.handleText(client, start, end, now) })
 		if messageType == yjs.MessageSyncStep2 && !c.isSynced {
 			c.isSynced = true
+			c.logConnection(now, "synced")
 			c.reader.FinishRead()
 			c.member.document.generator.recorder.responseCount.Add(1)
 			c.member.recordOpened(c.member.document.location.owner, now)
