@@ -61,7 +61,7 @@ These are medians over the hosts. A host's replicas are often on another host, s
 | Acks of up to 127 s in Hong Kong, without a fault | Its host had 24% steal. The nodes judged by their CPU time that they were lightly loaded, and stayed on one processor at 0.3 to 0.5 cores with queues of seconds | A slower machine |
 | 43,528 writes missed P5, by up to 276 s, nearly all around Mexico City | The probes share one token. Steal made the nodes' delay exceed 5 ms in most periods, so that tenant's limit stayed at 0.1 cores while the nodes used 0.5 of two | A fault, and waiting |
 | Failover from Mexico City | 37,000 clients reconnect to two neighbours. Their hosts also ran those clients' handshakes, and one had 35% steal | A fault |
-| 6,571 false failovers | Not traced. They came in bursts from single sites on hosts of every steal. One host's disks stalled together, so pauses of whole virtual machines are the likely cause | A slower machine |
+| 6,571 false failovers | Not traced. Hosts of every steal had some. The disks of one host's nodes stalled together, so pauses of whole virtual machines are a likely cause | A slower machine |
 
 Seven acks came 5 ms sooner than their distance allows, which the bench reports as `single_domain_ack`. All were on one host, whose 95 concurrent probes had measured 5.8 ms to the others instead of about 1 ms, and the
 emulation subtracts that. It now probes two hosts at a time. In the final check, at least eight y-websocket clients did not receive the last write within 10 s.
@@ -83,7 +83,7 @@ emulation subtracts that. It now probes two hosts at a time. In the final check,
 | None | 42% on the hosts |
 | A shard's values are indexed by whole keys | 28% on one busy machine |
 | Forwarding pointers are filtered in memory, and the cache grows with `memory_mb` | 12% there |
-| Both, and [only a shard's owner reads](change-feed.md) | 22% on the hosts, with twice as many tables |
+| Both, and only a shard's owner reads when it applies a creation | 22% on the hosts, with twice as many tables |
 | Documents are flushed apart from the catalog and the shards | 13% on the hosts |
 
 The filter's key is a function of the stored key, and older tables must keep theirs. Every release has drawn odd storage IDs, so even ones are free. The first rule, "any even ID", failed the test of the released
@@ -92,7 +92,8 @@ formats, whose synthetic stores have even IDs. The rule is now "even, and in the
 ## What stands in the way
 
 - **The hosts.** With 15% steal at the median, the goal of 10 ms above the floor at p99 cannot be tested on them: the load generators alone lag by 35 ms at p99.
-- **Home shards are uneven.** A shard belongs to the next site on the ring, and all shards of one site fall into one node's range. With these 303 names, Nairobi owns 22 of the 1,024, 67 sites own none, and an even share is 1.6
-  for each node. Creations are thus limited to about 50 times what one node registers, whatever the number of nodes. Rotating the owner among a shard's five voters should halve that; it is not built.
+- **Home shards are uneven.** A shard's voters are the next five sites on the ring, all shards of a site fall into one node's range, and the voter nearest to a quorum is the owner. By the map's distances, Geneva then owns 31 of
+  the 1,024, Thessaloniki 24 and Bishkek 22, where an even share is 1.6 for each node. Creations are thus limited to about 33 times what one node registers, whatever the number of nodes. Rotating the owner trades that against
+  the latency of every creation: among the voters within 20 ms of the best, the maximum is 26 for 4 ms more; within 50 ms, 20 for 12 ms; among all, 9 for 39 ms. None is built. A busy owner that hands shards over would need neither trade.
 - **Followers are uneven.** The two nearest failure domains get the replicas, so Monterrey has 1% of the users and 8% of the replicas. An ack waits only for the nearest, so the third replica could go to a less loaded site; that is not built either.
-- **Loading is most of a run's cost.** This run took 320 core-hours, of which the load took 190.
+- **Loading is most of a run's cost.** This run took 320 core-hours, of which the load took 185.
