@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
 )
@@ -215,4 +216,22 @@ func TestFollowersDoNotMoveToASiteWhoseRTTIsStale(t *testing.T) {
 		editor.typeFor(2 * time.Second)
 		require.Equal(t, replicaSites, c.listReplicaSites())
 	}
+}
+
+func TestBusyOwnerReviewsADocumentWithSeveralEntrySitesRarely(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	first := c.openSession(west, true)
+	first.typeFor(2 * time.Second)
+	for _, node := range c.Nodes() {
+		if c.GetSiteIndex(node) == west {
+			node.Environment().Admission.SetClientDelay(admission.Read, admission.BusyDelay)
+		}
+	}
+	editor := c.openSession(east, true)
+	c.openSession(east+1, true)
+	first.closeSession()
+	editor.typeFor(5 * time.Second)
+	require.Equal(t, west, c.owner)
+	editor.typeFor(25 * time.Second)
+	c.requireRegion(east)
 }

@@ -39,6 +39,9 @@ const (
 	moveCostRTTs    = 2
 	moveCostPerByte = 250 * time.Nanosecond
 
+	// A review with several entry sites may score every site. A busy node's clients keep changing sites, and each change asks for one (I10).
+	busyReviewInterval = 10 * time.Second
+
 	busyRetryDelay    = 250 * time.Millisecond
 	maxCongestedDelay = 10 * time.Second
 )
@@ -58,8 +61,9 @@ func (t *tracker) reviewPlacement() {
 		t.scheduleReview(reviewInterval)
 	case !p.followsEditors():
 		t.returnToRequiredSite()
+	case len(t.entries) > 1 && p.env.Admission.IsBusy() && t.deferUntil(t.nextBusyReviewAt):
 	default:
-		t.isStable = true
+		t.isStable, t.nextBusyReviewAt = true, now+busyReviewInterval
 		t.reviewOwner()
 		if p.migrator.CanMove(t.replica) {
 			t.reviewFollowers()

@@ -37,6 +37,8 @@ type tracker struct {
 	// site and with better followers.
 	ownerSaving, replicaSaving time.Duration
 	editCount                  int
+	// nextBusyReviewAt is busyReviewInterval after the last review.
+	nextBusyReviewAt time.Duration
 	// surveyCount is the number of unanswered surveys.
 	surveyCount int
 	// failureCount moves in a row have failed, the last one to failedSite.
