@@ -28,7 +28,7 @@ A snapshot erased the edits that it replaced, with their authors. A backup file 
 | | Marks name a hash of the URL | Misses an emptied bucket, and refills a copied one or one with a new endpoint |
 | | Marks name an ID that a marker object in the bucket proves (chosen) | The ID changes only when all archivers lack the marker, so one wrong URL cannot split the archive |
 | Documents that precede the archive | Wake 256 a second at each node, in one queue with live uploads | 2.5 million documents doubled each node's CPU time, from 0.5 to 1.05 cores. Followers woke them too, and the pass paused, which delayed the feed |
-| | Wake 16 a second, behind live uploads, and let archivers refuse them (chosen) | A node with 165,000 documents needs three hours. The pass samples at random, so it needs no cursor and failing documents starve no others |
+| | Wake 16 a second, behind live uploads, and let archivers refuse them (chosen) | In one run on shared cores, three nodes with 24,000 documents uploaded 27 a second, for 0.05 cores each. A node with 165,000 needs three to five hours. The pass samples at random, so it needs no cursor and failing documents starve no others |
 | An owner with a fast clock | Let times decrease | Breaks the binary search by time, and the objects' names |
 | | Compare with four sites, on a timer | Fixes a step. A node that booted with the wrong time won an election before the farthest site had answered |
 | | The same, and until then take the earliest time of the voters (chosen) | The query precedes the request for the vote on the same link. A node with a right clock sends nothing after its first comparison |
