@@ -27,7 +27,11 @@ const (
 func callAdmin(ctx context.Context, client admin.Client, method, path string, body, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, adminCallTimeout)
 	defer cancel()
-	return client.Call(ctx, method, path, body, result)
+	err := client.Call(ctx, method, path, body, result)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("the node at %s did not answer within %v; repeat the command, or send it to another node: %w", client.URL, adminCallTimeout, err)
+	}
+	return err
 }
 
 // followProgress polls the status and prints the result of describe until that is empty. An error
@@ -44,8 +48,8 @@ func followProgress(
 		}
 		line, err := describe(status)
 		if status.Partial {
-			line = fmt.Sprintf("Waiting for node %q to join the cluster.", status.ReportedBy)
-			err = fmt.Errorf("the progress is unknown, because node %q has not joined the cluster: ask another node", status.ReportedBy)
+			line = fmt.Sprintf("Waiting for node %q to join the cluster, and to hear from every site.", status.ReportedBy)
+			err = fmt.Errorf("the progress is unknown, because node %q has not joined the cluster, or some sites do not answer it: ask another node", status.ReportedBy)
 		}
 		if err == nil {
 			unobstructedAt = time.Now()

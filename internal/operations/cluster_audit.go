@@ -35,6 +35,7 @@ type clusterAudit struct {
 	candidates  [location.ShardCount][]*wire.ShardReplica
 	audits      [location.ShardCount]*wire.ShardAudit
 	unavailable []*wire.UnavailableSplit
+	lateSites   []string
 }
 
 // auditResult is the sum of the audits of all home shards.
@@ -42,6 +43,8 @@ type auditResult struct {
 	documents                            wire.ShardAudit
 	unavailableShards, unreachableShards uint32
 	unavailable                          []*wire.UnavailableSplit
+	// lateSites have not answered by the deadline, so the sums are incomplete.
+	lateSites []string
 	// The result may be reused until expiresAt, while the same names are unreachable and removed.
 	queryNames []string
 	expiresAt  time.Duration
@@ -66,7 +69,9 @@ func (m *Manager) auditHomeShards(collected *collection, isFresh bool, done func
 		recordsPerNode := int(result.documents.Documents) / max(1, len(status.Nodes))
 		result.queryNames, result.expiresAt = queryNames, m.Env.Clock.Now()+
 			time.Duration(len(status.Sites))*auditLifetimePerSite+time.Duration(recordsPerNode)*auditLifetimePerRecord
-		m.lastAudit = result
+		if len(result.lateSites) == 0 {
+			m.lastAudit = result
+		}
 		done(result)
 	})
 }
@@ -108,7 +113,7 @@ func (a *clusterAudit) queryCandidates(done func()) {
 			a.candidates[index] = candidates[1:]
 		}
 	}
-	if len(replicasBySite) == 0 {
+	if len(replicasBySite) == 0 || len(a.lateSites) > 0 {
 		done()
 		return
 	}
@@ -118,18 +123,21 @@ func (a *clusterAudit) queryCandidates(done func()) {
 			Replicas: replicasBySite[site.Name()], Stores: a.query.Stores, Quarantined: a.query.Quarantined,
 			ReachableSites: a.query.ReachableSites, UnreachableNodes: a.query.UnreachableNodes,
 		}
-		a.manager.querySite(site, &wire.StatusQuery{WholeSite: true, Audit: query}, func(status *wire.SiteStatus) {
-			for _, audit := range status.Audits {
+		a.manager.querySiteUntil(a.collection.startedAt+auditTimeout, site, &wire.StatusQuery{WholeSite: true, Audit: query}, func(status *wire.SiteStatus) {
+			if status == nil {
+				a.lateSites = append(a.lateSites, site.Name())
+			}
+			for _, audit := range status.GetAudits() {
 				a.audits[audit.ShardIndex] = audit
 			}
-			a.unavailable = repair.AppendUnavailable(a.unavailable, status.Unavailable...)
+			a.unavailable = repair.AppendUnavailable(a.unavailable, status.GetUnavailable()...)
 			finish()
 		})
 	}, func() { a.queryCandidates(done) })
 }
 
 func (a *clusterAudit) sumAudits() *auditResult {
-	result := &auditResult{unavailable: a.unavailable}
+	result := &auditResult{unavailable: a.unavailable, lateSites: a.lateSites}
 	for index, audit := range a.audits {
 		if existing := a.manager.ShardIndexes; existing != nil && !slices.Contains(existing, index) {
 			continue

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -23,6 +24,7 @@ type collection struct {
 	quarantined   []*wire.QuarantinedReplica
 	dependencies  []*wire.StopDependency
 	settings      []*wire.SettingValue
+	startedAt     time.Duration
 }
 
 // CollectStatus returns the status of every site. Unless isFresh is set, nodes may reuse a recent
@@ -35,9 +37,9 @@ func (m *Manager) CollectStatus(isFresh bool, done func(*wire.ClusterStatus)) {
 		}
 		done = m.notifyStatusWaiters
 	}
-	isPartial := !m.hasCompleteView()
+	isPartial, startedAt := !m.hasCompleteView(), m.Env.Clock.Now()
 	m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
-		m.collectSites(append(reached, unreachable...), isFresh, func(collected *collection) {
+		m.collectSites(startedAt, append(reached, unreachable...), isFresh, func(collected *collection) {
 			status := collected.status
 			markPartial(status, isPartial)
 			if status.ClusterId == "" {
@@ -46,7 +48,10 @@ func (m *Manager) CollectStatus(isFresh bool, done func(*wire.ClusterStatus)) {
 			}
 			checkFailureDomains(status)
 			m.auditHomeShards(collected, isFresh, func(result *auditResult) {
-				result.addToStatus(status)
+				// The shards of a late site would count as unreachable.
+				if markLate(status, result.lateSites, "so documents without a reachable replica are not counted"); len(result.lateSites) == 0 {
+					result.addToStatus(status)
+				}
 				done(status)
 			})
 		})
@@ -54,9 +59,17 @@ func (m *Manager) CollectStatus(isFresh bool, done func(*wire.ClusterStatus)) {
 }
 
 func markPartial(status *wire.ClusterStatus, isPartial bool) {
-	if status.Partial = isPartial; isPartial && status.ClusterId != "" {
+	if status.Partial = status.Partial || isPartial; isPartial && status.ClusterId != "" {
 		status.Problems = append(status.Problems, fmt.Sprintf(
 			"node %q is still joining, so this report may lack sites and nodes: repeat it, or ask another node", status.ReportedBy))
+	}
+}
+
+func markLate(status *wire.ClusterStatus, lateSites []string, consequence string) {
+	if len(lateSites) > 0 {
+		slices.Sort(lateSites)
+		status.Partial, status.Problems = true, append(status.Problems, fmt.Sprintf("%d sites did not answer in time, among them %q, %s: repeat the command",
+			len(lateSites), lateSites[:min(len(lateSites), maxNamedNodes)], consequence))
 	}
 }
 
@@ -91,20 +104,20 @@ func (m *Manager) notifyStatusWaiters(status *wire.ClusterStatus) {
 
 // CollectSiteStatus is CollectStatus for one site.
 func (m *Manager) CollectSiteStatus(name string, isFresh bool, done func(*wire.ClusterStatus, error)) {
-	isPartial := !m.hasCompleteView()
+	isPartial, startedAt := !m.hasCompleteView(), m.Env.Clock.Now()
 	m.Overlay.PeekOrResolveSite(name, func(site *overlay.Site, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		m.collectSites([]*overlay.Site{site}, isFresh, func(collected *collection) {
+		m.collectSites(startedAt, []*overlay.Site{site}, isFresh, func(collected *collection) {
 			markPartial(collected.status, isPartial)
 			done(collected.status, nil)
 		})
 	})
 }
 
-func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*collection)) {
+func (m *Manager) collectSites(startedAt time.Duration, sites []*overlay.Site, isFresh bool, done func(*collection)) {
 	state := m.Membership.State()
 	cluster := &wire.ClusterStatus{ReportedBy: m.Env.Self.Name, RemovedSites: state.LostSites, RemovedNodes: state.LostNodes}
 	if state.ClusterId != 0 {
@@ -112,10 +125,14 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 	}
 	cluster.ClusterVersion = uint32(m.Env.ClusterVersion.GetCluster())
 	cluster.TargetReplicas = uint32(m.Repairer.GetVoterTarget())
-	collected := &collection{status: cluster, sites: sites, sitesByNode: map[string]string{}}
+	collected := &collection{status: cluster, sites: sites, sitesByNode: map[string]string{}, startedAt: startedAt}
+	var lateSites []string
 	query := &wire.StatusQuery{WholeSite: true, Fresh: isFresh, IsFromConnectedNode: !m.Links.IsIsolated()}
 	host.RunForEach(sites, func(site *overlay.Site, finish func()) {
-		m.querySite(site, query, func(status *wire.SiteStatus) {
+		m.querySiteUntil(startedAt+collectionTimeout, site, query, func(status *wire.SiteStatus) {
+			if status == nil {
+				status, lateSites = m.describeUnreachableNodes(site.Nodes()...), append(lateSites, site.Name())
+			}
 			m.addSiteStatus(cluster, site, status)
 			for _, node := range status.Nodes {
 				collected.sitesByNode[node.Name] = site.Name()
@@ -135,6 +152,7 @@ func (m *Manager) collectSites(sites []*overlay.Site, isFresh bool, done func(*c
 		cluster.RecentMoves = selectNewest(cluster.RecentMoves, maxClusterMoves)
 		cluster.Unavailable = repair.SelectWorst(cluster.Unavailable)
 		cluster.SettingDifferences = listSettingDifferences(collected.settings)
+		markLate(cluster, lateSites, "so their nodes are listed as unreachable")
 		checkReplicaSettings(cluster)
 		explainWaitingSplits(cluster)
 		revokeSafeToStop(cluster.Nodes, collected.dependencies)

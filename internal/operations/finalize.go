@@ -50,7 +50,7 @@ func checkFinalization(status *wire.ClusterStatus) error {
 	}
 	switch {
 	case status.ClusterId == "" || status.Partial:
-		return errors.New("this node has not joined a cluster yet: repeat the command, or run it at another node")
+		return errors.New("this node has not joined a cluster yet, or some sites did not answer in time: repeat the command, or run it at another node")
 	case len(oldNames) > 0:
 		return fmt.Errorf("%d nodes do not support cluster version %d: upgrade %s",
 			len(oldNames), version.MaxCluster, strings.Join(oldNames[:min(len(oldNames), maxNamedNodes)], ", "))

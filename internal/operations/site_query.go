@@ -17,6 +17,8 @@ const (
 	siteQueryTimeout = nodeQueryTimeout + 5*time.Second
 	// repeatedQueryTimeout is for a node that has missed a query over another path.
 	repeatedQueryTimeout = 10 * time.Second
+	// The timeouts of a status's steps add up, so it has two deadlines after its start, within the minute that a command waits.
+	collectionTimeout, auditTimeout = 45 * time.Second, 55 * time.Second
 )
 
 // querySite asks one node of site to query all of its nodes. The result lists each node of the
@@ -35,6 +37,17 @@ func (m *Manager) querySite(site *overlay.Site, query *wire.StatusQuery, done fu
 			m.querySite(site, query, done)
 		default:
 			done(m.describeUnreachableNodes(site.Nodes()...))
+		}
+	})
+}
+
+// querySiteUntil is querySite, but calls done with nil at deadline.
+func (m *Manager) querySiteUntil(deadline time.Duration, site *overlay.Site, query *wire.StatusQuery, done func(*wire.SiteStatus)) {
+	timer := m.Env.Clock.AfterFunc(max(0, deadline-m.Env.Clock.Now()), func() { done(nil) })
+	m.querySite(site, query, func(status *wire.SiteStatus) {
+		if timer.IsPending() {
+			timer.Stop()
+			done(status)
 		}
 	})
 }

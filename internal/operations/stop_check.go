@@ -17,8 +17,9 @@ func (m *Manager) CheckStop(selection StopSelection, done func(*wire.StopCheck, 
 		done(nil, fmt.Errorf("node %q is still joining, so it may not know all selected nodes: ask another node", m.Env.Self.Name))
 		return
 	}
+	startedAt := m.Env.Clock.Now()
 	m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
-		m.collectSites(slices.Concat(reached, unreachable), true, func(collected *collection) {
+		m.collectSites(startedAt, slices.Concat(reached, unreachable), true, func(collected *collection) {
 			m.auditHomeShards(collected, true, func(audit *auditResult) {
 				audit.addToStatus(collected.status)
 				done(checkStop(selection, collected.status, collected.dependencies))

@@ -370,3 +370,23 @@ func TestOnlyNodesWithWrongClockMeasureOffset(t *testing.T) {
 		require.Equal(t, -skews[node.Self.Site], offsets[0].Round(time.Second), node.Self.Name)
 	}
 }
+
+func TestStatusNamesTheSitesThatDoNotAnswerInTime(t *testing.T) {
+	c := newCluster(t)
+	// The sites keep their links, and lose their answers to the audit, which each of them would delay by 35 s.
+	c.OnReceive = func(from, to *world.Node, frame *wire.Frame) {
+		frame.Messages = slices.DeleteFunc(frame.Messages, func(message *wire.Message) bool {
+			return len(message.GetSiteStatus().GetAudits()) > 0 && from.Self.Site != to.Self.Site
+		})
+	}
+	var status *wire.ClusterStatus
+	node := c.Nodes()[0]
+	node.Do(func() {
+		getFabric(node).Operations().CollectStatus(true, func(collected *wire.ClusterStatus) { status = collected })
+	})
+	require.True(t, c.RunUntil(time.Minute, func() bool { return status != nil }))
+	require.True(t, status.Partial)
+	require.Contains(t, fmt.Sprint(status.Problems), "sites did not answer in time, among them")
+	require.Len(t, status.Nodes, len(c.Nodes()))
+	require.Zero(t, status.UnavailableSplits)
+}
