@@ -14,6 +14,8 @@ const (
 	unpacedStartCount = 100
 	pacingInterval    = 20 * time.Millisecond
 	maxPacingDelay    = time.Second
+	// The nodes postpone their upkeep only while threads wait for the CPU, so a low limit would give that priority over joins.
+	maxRunnablePerCore = 16
 )
 
 // startPacer delays starts while the host has more runnable threads than its cores can serve. A join ends after 5 s
@@ -31,7 +33,7 @@ func (p *startPacer) waitForCPU(ctx context.Context) {
 	}
 	for deadline := time.Now().Add(maxPacingDelay); ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(pacingInterval)
-		if countRunnableThreads() <= 2*runtime.NumCPU() {
+		if countRunnableThreads() <= maxRunnablePerCore*runtime.NumCPU() {
 			return
 		}
 	}

@@ -6,11 +6,13 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/reachability"
 )
 
 // Probe checks the peer, and dials if necessary. It is cheap to repeat.
 func (p *Peer) Probe() {
+	p.prober.markUrgent(timeouts.Failover)
 	if p.IsSuspected() {
 		p.dialler.demandRedial()
 	} else if !p.IsSelf() && p.dialler.ensureControl() != nil && !p.control.isQueued() {

@@ -22,6 +22,30 @@ type prober struct {
 	peer *Peer
 	// isKeepaliveResponder means that the other end sends this pair's keepalives.
 	isKeepaliveResponder bool
+	// Until urgentUntil, a request or a failover may depend on the peer. isLazy is set if the last notice arrived after that.
+	urgentUntil time.Duration
+	isLazy      bool
+}
+
+// markUrgent keeps the detection of the peer's failure within timeouts.Failover for duration.
+func (r *prober) markUrgent(duration time.Duration) {
+	p := r.peer
+	r.urgentUntil = max(r.urgentUntil, p.manager.env.Clock.Now()+duration)
+	if r.isLazy && p.monitor.Detector.IsRunning() {
+		p.monitor.Detector.Probe()
+	}
+	r.isLazy = false
+}
+
+// awaitAfterNotice probes a busy peer rarely if only upkeep waits for it. A node that hundreds have just connected to would
+// otherwise spend its CPU on answering their probes (I10).
+func (r *prober) awaitAfterNotice(stall time.Duration) {
+	p := r.peer
+	if r.isLazy = p.manager.env.Clock.Now() >= r.urgentUntil; r.isLazy {
+		p.monitor.Detector.AwaitLazily()
+	} else {
+		p.monitor.Detector.AwaitAfterNotice(stall)
+	}
 }
 
 func (r *prober) markSuspected(cause error) {

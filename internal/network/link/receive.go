@@ -102,7 +102,7 @@ func (c *connection) handleBusyNotice(frame *wire.Frame) {
 		p.monitor.RecordLoad(time.Duration(frame.BusyDelayMs) * time.Millisecond)
 		p.monitor.RecordRoundTrip()
 		if p.prober.isAwaited() {
-			p.monitor.Detector.AwaitAfterNotice(stall)
+			p.prober.awaitAfterNotice(stall)
 		}
 	}
 }

@@ -115,6 +115,9 @@ func (c *connection) addToFrame(message *wire.Message, sizeBytes int) {
 		c.sent.lastPayloadNumber = c.sent.getNextNumber()
 	}
 	c.sent.lastMessageNumber = c.sent.getNextNumber()
+	if message.Key != "" {
+		c.peer.prober.markUrgent(timeouts.Request)
+	}
 	c.scheduleFrame()
 	if c.next.sizeBytes >= frameTargetBytes {
 		c.peer.dialler.startQueuedDial()

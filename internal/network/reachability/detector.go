@@ -55,6 +55,12 @@ func (d *Detector) AwaitAfterNotice(stallDuration time.Duration) {
 	d.scheduleStep(0, min(timeouts.BusyProbeDelay, timeouts.BusySuspicion-stallDuration))
 }
 
+// AwaitLazily is AwaitAfterNotice while no request depends on the peer. Probe ends the longer pause.
+func (d *Detector) AwaitLazily() {
+	d.AwaitAfterNotice(0)
+	d.scheduleStep(0, timeouts.Keepalive)
+}
+
 // Probe sends a probe now, unless one is unanswered. Under load, it first waits until the last answer is old.
 func (d *Detector) Probe() {
 	d.Await()
