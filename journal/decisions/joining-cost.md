@@ -44,4 +44,44 @@ The effect of those two changes on the recovery has not been measured.
 ## 2,464 nodes
 
 The launcher now waits for a short run queue before each start. 2,464 nodes had still not all joined after 238 s, with 5,890 s of CPU time: 25 cores on average.
-An idle node in a site of eight costs 4 ms a second, for 10 frames and 64 time slices, so the formed cluster should need 10 cores. The other 15 are not explained. The next step is a profile during the second half of that start.
+An idle node in a site of eight costs 4 ms a second, for 10 frames and 64 time slices, so the formed cluster should need 10 cores.
+
+## Where the CPU time goes
+
+309 nodes on four cores have the same share of a core as 2,464 on 32. They formed in 75 s, for 0.9 s of CPU time each, and kept the cores full.
+
+The missing cores are wake-ups. 4,700 frames a second caused 82,000 context switches, and each wake-up finds the caches cold. The fabric's event loop was 23% of the time, Go's scheduler and `sysmon` 31%,
+handshakes 13%, and the readers 8%. A join makes 70 connections. So the number of things that wake a node matters, and several of them grew with the shortage of CPU.
+
+| a second, at 200 to 270 nodes | before | change | after |
+|---|---|---|---|
+| Keepalive probes | 1,040 | An overlay reply needs no acknowledgement | 370 |
+| Overlay exchanges | 1,480 | Rounds wait while timers are late (`link.StretchInterval`) | 1,090 |
+| Floods of the cluster state | 780 | So does a burst of boots | 480 |
+| Health checks | 340 | So do the rounds that have found nothing | 300 |
+| Checks of the watchdog | 3,500, or 17 for each node | An idle process checks every 400 ms | 2 to 5 for each node, during a crash |
+
+The first four changes were measured together. They cut the frames from 7,200 to 4,700 a second, but the start was no faster: eight joins run at a time, and the upkeep takes whatever CPU they leave.
+The delay of the event loop could not be the signal, because a starved idle process has empty queues whenever it runs.
+
+With 1,500 further boots in the cluster state, two subscribers that visited all nodes for each change took 4%, and the state's encoding 6%. The visits are gone, and a bucket of the digest has 2 rows instead of 8.
+
+For the crash, 132 nodes on four cores recovered in 11.5 and 11.9 s, and in 9.3 s once a starting node's rounds and the background redials waited too. With 180 nodes they collapsed:
+9,300 busy notices a second answered 3,200 probes, most of them on new links that no request was using. Those links are now probed every 2 s, which gave 5,500 notices, and twice the handshakes a second.
+That cluster still took 20 s. Each of its nodes shares a home shard with most others, so it needs five times the handshakes for each node that 909 do.
+
+### At full size
+
+One run each, before the last two changes, on a machine whose host withheld a fifth to a quarter of the CPU time:
+
+| nodes | result |
+|---|---|
+| 2,464 on 32 cores | 1,580 had started after 210 s. The launcher paced its starts at a run queue of two for each core, which the upkeep alone reached. It now allows 16 |
+| 909 on 28 cores | They formed in 74 s, and had not recovered 15 s after the return. The outage alone used 23 cores, and the idle cluster 8 |
+
+### Tried or considered
+
+- **One processor for each node** saves 7%, and a timer slack of 1 ms, which slows `sysmon`, another 5%. Both only tune the harness, so neither is used.
+- **Redialling a refused address every 10 s.** It showed no gain, and a peer that returns without a new boot would be hidden for that long.
+- **One node of a site measures, and the others borrow its RTTs.** That would save most of the 70 connections. But they are also the warm links of cold lookups, so it trades latency.
+- **Notices only for new input** would spare a starved node most of its 7 a second on each link, and leave its watchdog 250 ms less to be late.

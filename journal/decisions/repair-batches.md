@@ -9,11 +9,11 @@ The goals were 400 µs, 30 s for those replicas on five processors, and acks of 
 differences under a tenth mean nothing. At the start, a repair spent 485 µs in point reads of the store (370 of them in the five replicas of the home shard), 216 in scans, 365 in the network, 176 in decoding
 records and 120 in sweeps. Its 95 writes took only 100.
 
-## One consensus path or two
+## Batches of ordinary moves
 
 | option | estimate | verdict |
 |---|---|---|
-| A protocol of its own on stored states, with one message for each step of a batch | 420 µs at first, and 600 once the costs of the store were known | Rejected. It is a second leader and follower, which an open, a survey or a quarantine may interrupt at each step |
+| A protocol of its own on stored states, with one message for each step of a batch | 420 µs at first, and 600 once the costs of the store were known | Rejected at first, as a second leader and follower that an open or a survey may interrupt. It was [built later](#moves-without-a-load) |
 | Appending the joint and the final configurations at once | A quarter fewer steps | Unsafe: a configuration takes effect when it is applied, so a leader of the old voters could commit the whole tail beside the new ones |
 | Omitting the step with retired voters | 90 µs less | Rejected. A voter that has not learned of the end of the joint configuration needs the old half, which the home shard's record would already have erased |
 | The ordinary move, with its groups in lockstep | 600 µs at first | Chosen, and it reached 1,100. No rule of consensus changed, so no model did |
@@ -41,10 +41,45 @@ A single repair is a batch of one: `reservationBatcher` merges reservations, and
 - **Edits wait behind a queue of repair messages.** Those now yield to edits, but a typist's p99 stayed at 33 ms against 7. It was the same with a pace of 400 µs instead of 150, and 30 ms with a quarter of
   the window. Two processors gave 23 ms. A trace shows single turns of 3 to 13 ms for 5% of the time, and the collector's marking for another 4%.
 
-## What is left
+## Moves without a load
 
-The profile is flat, and mostly cache misses, because a repair stores 18 states on three nodes, and each step finds its replica cold. Of 1,145 µs, Raft messages and their entries take 230, the network and the scheduler 155,
-storing states 110, the transfer 130, flushes and the store's log 100, the collector 65, and the home shard 65. The work on the store alone thus reaches the goal. Reaching it needs fewer durable steps, for example one
-replicated record for a whole range of closed documents.
+The profile of those batches was flat: a repair loaded three replicas, stored 18 states, and sent 22 messages. On a quiet machine it took 1,350 µs, at 2,400 a second.
 
-The last owner repairs a closed document, and the next voter in rank owns one that was opened. In `destroy-stored` one node therefore drives nearly every repair, while two are idle.
+| option | estimate | verdict |
+|---|---|---|
+| Raft's own steps on the stored states, one call for each step of 128 documents | 14 states, 520 µs | Chosen. Each stored state is one that a loaded replica could have stored, so an interruption needs no code: a claim is revoked, and an ordinary owner continues |
+| The follower appends the next configuration in the leader's place | 11 states, 55 µs less | Rejected. It works only for three voters, and a follower would apply an entry before its own sync |
+| One durable record for the batch, from which the states between its steps are derived | 4 states, 150 µs less | Not built. Every reader of the catalog, and the simulator's monitor, would have to derive them |
+| Sealing the old voters, with the home shard as the arbiter | 5 states, 270 µs in all | Not built. An open of a sealed document would wait for its home shard, and old disks need new rules |
+
+One rule is new: the configuration with the learners is the first entry of the leader's term. It is rule 18 of `model/recovery`, which holds in 27 million states, and fails if any step may start a term.
+A survey or a fingerprint revokes the claim. That replaces the new term with which a loaded leader forgets the acknowledgements of a restarted member.
+
+| measurement, one run each | before | after |
+|---|---|---|
+| CPU for a repair, and repairs a second, on an idle machine | 1,350 µs and 2,400, for 45,000 | 690 µs and 4,800 for 74,300; 720 µs and 4,500 for 172,600 |
+| A typist's p99, and without a repair | 33 and 7 ms | 31 and 7 ms; 34 and 12 ms |
+| CPU for a repair and a return, on four cores of a busy machine | 1,100 and 1,330 µs | 750 to 810 and 820 to 1,130 µs |
+| Messages of its own for each document, in the simulator | 22 | Fewer than 0.1 |
+
+The three goals are still missed. The five nodes now have 16% to 28% of the work each, so they use 3.2 of their 5 cores, and only a lower cost helps. Two further points:
+
+- A voter of a later rank used to wake the owner's documents after 20 s, just ahead of the owner's own sweep. It now waits while another voter leads batches.
+- A batch must report its records to the router, as a loaded replica does. Without that, a new owner followed its own stale route, and an open took four round trips.
+
+## What stands in the way
+
+The store takes half of the time. This profile has 43,000 repairs on a busy machine, in µs for each:
+
+| part | cost | limit |
+|---|---|---|
+| Two scans for the state | 100 | Storage IDs are random, so each document misses the block cache |
+| Point reads: the home shard's record, and the absent copy and pointer at the new node | 80 | A miss opens every level. One of the four reads has been removed since |
+| About 55 writes, with their index, flush and compaction | 170 | Fewer durable steps, as in the last two options above |
+| Encoding and indexing 14 states | 65 | The same |
+| The network, and two commits in the home shard | 140 | A sweep's batch shares them, more so with more documents |
+| Everything else, mostly the collector and decoding | 160 | |
+
+A typist's p99 did not change, although no event of a batch should take a millisecond. On one processor the collector, flushes and compactions share the core with the event loop, which is the likely cause, and was not traced again.
+
+The voter that is next in rank owns each document that a client opens after the failure, and repairs it as a loaded one. `destroy-stored` opens all of them with its polls, so one node still drives most repairs there.

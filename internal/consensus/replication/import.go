@@ -173,6 +173,8 @@ func (i *Import) Install(owner *link.Peer, header *wire.TransferHeader) error {
 	if replica != nil && (applied.Index <= replica.log.Applied().Index || replica.log.HasUnapplied(applied)) {
 		i.Discard()
 	} else {
+		// A replica that was removed during the import may have left one.
+		engine.DiscardCopy(key)
 		i.replaceState(replica, header)
 	}
 	// The owner could have sent this append, and Raft answers it with the acknowledgement.
@@ -236,7 +238,6 @@ func (i *Import) replaceState(replica *Replica, header *wire.TransferHeader) *wi
 		engine.releaseStorage(key, replica.getLogStore().id)
 	}
 	engine.env.Disk.Delete(disk.TableIncomplete.NumericKey(uint64(i.id)))
-	engine.DiscardCopy(key)
 	engine.catalog.DeleteForwardingPointer(key)
 	engine.catalog.CreateState(key, state)
 	return state
