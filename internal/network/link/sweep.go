@@ -40,11 +40,16 @@ type sweeper struct {
 	meanLateness time.Duration
 }
 
+// GetCPUWait returns the delay of the event loop, or the lateness of this node's timers in the last seconds if that is higher. It shows a
+// shortage of CPU even to a node that has little work of its own, and whose queues are empty whenever it runs.
+func (m *Manager) GetCPUWait() time.Duration {
+	return max(m.sweeper.meanLateness, m.env.Admission.GetDelay(admission.Edit))
+}
+
 // StretchInterval returns how far apart the steps of optional upkeep should be now, if they are interval apart on an idle host.
-// The result grows up to maxInterval with the delay of the event loop and with the lateness of this node's timers. That shows a shortage of
-// CPU even to a node that has little work of its own, and whose queues are empty whenever it runs (I10).
+// The result grows with GetCPUWait, up to maxInterval (I10).
 func (m *Manager) StretchInterval(interval, maxInterval time.Duration) time.Duration {
-	stretched := float64(interval) * float64(max(m.sweeper.meanLateness, m.env.Admission.GetDelay(admission.Edit))) / float64(maxIdleLateness)
+	stretched := float64(interval) * float64(m.GetCPUWait()) / float64(maxIdleLateness)
 	return max(interval, min(time.Duration(stretched), maxInterval))
 }
 

@@ -239,7 +239,7 @@ func (m *Monitor) startRound() {
 }
 
 func (m *Monitor) getMargin() time.Duration {
-	return loopDelayFactor * m.env.Admission.GetDelay(admission.Edit)
+	return loopDelayFactor * m.links.GetCPUWait()
 }
 
 func (m *Monitor) finishRound() {
