@@ -48,3 +48,22 @@ three seeds, and not the library, give most of the gain of a first visit: its me
 
 The open's p99 of 816 ms misses its goal of 600, at a floor of 336. On 53 sites, where most links are open, travellers' opens were 33 ms above their floor at p99, and on 303 sites about 500.
 So the cause is probably the dial and TCP's slow start on a cold link. No change was tried.
+
+## The crash of a large site
+
+On real machines, a site with 37,000 sessions crashed for 20 s. Its nearest neighbour had two nodes of 11,130 connections each. The p50 and p99 of the failover were 0.4 and 8.2 s for typists, 2.2 and 13 s
+for listeners, and 46 and 79 s for y-websocket. The neighbour used 1.9 of its 2 cores for each node, 17% of that in TLS handshakes. The load generators of the crashed site were saturated too, so a part of the first two rows is theirs.
+
+| cause | change |
+|---|---|
+| The WebSocket class kept its standby at the full node, and retried its own socket there until its site returned | A refused socket makes the client leave the node |
+| All clients returned within 30 s, while the site needed 20 s to recover, and opens took 1 to 4.5 s | `Hello.is_loaded` postpones a return |
+| A client that the neighbour had sent away avoided its own site too, for up to 10 minutes | It avoids only that site and the farther ones |
+| One `Busy` notice kept a Go client from dialling a standby for 30 s, and each skipped attempt quadrupled the delay | It waits only while it delays its pings, without a backoff |
+| A client whose idle delay ended before its paced warning dialled a new connection beside its standby | It asks the standby first, which answers at once |
+| An idle node warned only 1,280 clients a second | The pause follows the node's delay |
+
+`faults/listener-failover` showed the fourth cause. On four shared cores, 25 s after the opens, 361 of 1,008 clients took over their standby, and the others needed a handshake. With that change alone, 1,005 did.
+The first guess had been the pace of the warnings, but the last two changes showed no gain without the fourth. The first three have tests, but no measurement of their own.
+
+TLS resumption was not built. It saves only the signature, and the key exchange, which is 7% of the 17%, remains. The clients also have no ticket from the site that they fail over to.
