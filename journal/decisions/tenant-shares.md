@@ -67,6 +67,23 @@ requests in flight for that peer, tenant and class. The same simulation, with th
 The windows alone met the bound, but left the flood 6% of an idle node in the last column: its first burst had driven the limit to its floor, from which that rose by 2% a period.
 The third build overshot in the steady state, and failed `TestFloodsShareANodeEquallyAndDelayNoOtherTenant`. The first burst of a flood still reaches the owner whole, because no window exists before a mark.
 
+## CPU steal
+
+The first workday at full size ran on hosts with a median steal of 15%. Most periods then had a delay of 5 ms, so the limit stayed at its floor, and a backend was refused for
+up to 270 s by nodes that used a quarter of their CPU. A loop on virtual time reproduces it: a tenant needs a third of a core, and pauses take 3 to 50% of the time.
+
+| Rule | Requests refused at 3, 15 and 50%, with pauses of 10 ms on average |
+|---|---|
+| Every delay counts | 12%, 35%, 51% |
+| The target rises if the delay remains at the floor while the loop is mostly idle | 7%, 34%, 51%. The limit hovers above the floor, and the backlog after a pause makes the loop busy |
+| **The recent time in which work was due and the process used no CPU is subtracted from the delay** | None, also with pauses of 3 and 30 ms |
+
+That sum decays in 500 ms. With 200 ms, 0.8% were refused at 50% with pauses of 30 ms. A gap without the CPU clock would not do: the gateway's goroutines cause such gaps for a tenant.
+
+On real nodes, `SIGSTOP` paused the loaded one for a fifth of the time, 10 to 30 ms at once. A flood of HTTP reads got 3,600 to 5,100 a second instead of 1,900. The other tenant's p99 was
+66 to 102 ms instead of 40 to 44, and 33 to 40 ms when idle. So the bound of 20 ms does not hold under steal. Without pauses it was 19 to 23 ms against 26 to 30. These are single runs on a shared machine.
+A delay that the process itself causes, such as that of replication for other nodes, still lowers the limit.
+
 ## What has no share
 
 Memory, disk, bandwidth and the decoding of Yjs patches and compactions have none. Neither has what precedes a token: TLS handshakes, and native connections that send nothing. A follower cannot limit the replication that it receives.

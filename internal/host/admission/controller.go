@@ -37,6 +37,8 @@ type Config struct {
 	Now func() time.Duration
 	// Wake makes the loop call RunTurn soon. It does not block.
 	Wake func()
+	// GetCPUTime, unless it is nil, returns the CPU time that the process has used.
+	GetCPUTime func() time.Duration
 }
 
 // Controller schedules and admits the work of one node. Its methods are safe for concurrent use,

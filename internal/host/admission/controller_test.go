@@ -15,11 +15,16 @@ type testLoop struct {
 	*admission.Controller
 	clock *host.Clock
 	now   time.Duration
+	// unusedTime is the part of now in which the loop was idle or paused.
+	unusedTime time.Duration
 }
 
 func newTestLoop() *testLoop {
 	l := &testLoop{clock: host.NewClock(time.Time{})}
-	l.Controller = admission.New(admission.Config{Clock: l.clock, Now: func() time.Duration { return l.now }, Wake: func() {}})
+	l.Controller = admission.New(admission.Config{
+		Clock: l.clock, Now: func() time.Duration { return l.now }, Wake: func() {},
+		GetCPUTime: func() time.Duration { return l.now - l.unusedTime },
+	})
 	return l
 }
 
@@ -30,12 +35,16 @@ func (l *testLoop) runFor(duration, lateness time.Duration) {
 			continue
 		}
 		if deadline, found := l.clock.NextDeadline(); found {
-			l.now = max(l.now, deadline+lateness)
+			l.pauseFor(max(0, deadline+lateness-l.now))
 		} else {
-			l.now = endAt
+			l.pauseFor(endAt - l.now)
 			l.clock.SetNow(endAt)
 		}
 	}
+}
+
+func (l *testLoop) pauseFor(duration time.Duration) {
+	l.now, l.unusedTime = l.now+duration, l.unusedTime+duration
 }
 
 // saturateClass keeps eventCount events of class queued, and returns the CPU time that they have used.

@@ -46,6 +46,7 @@ type shares struct {
 	// recent has the tenants that were active since rotatedAt, and earlier the others.
 	recent, earlier map[Tenant]*share
 	rotatedAt       time.Duration
+	stolenTime      stolenTime
 
 	// These fields describe the period since periodStartedAt.
 	periodStartedAt, totalCost, heaviestCost, peakDelay time.Duration
@@ -91,6 +92,8 @@ func (s *shares) getShare(tenant Tenant, now time.Duration) *share {
 	return found
 }
 
+func (s *shares) hasSeveralTenants() bool { return len(s.recent)+len(s.earlier) > 1 }
+
 func (s *shares) endPeriod(now time.Duration) {
 	seconds := (now - s.periodStartedAt).Seconds()
 	heaviestLoad, isDelayed := s.heaviestCost.Seconds()/seconds, s.peakDelay > shareTargetDelay
@@ -99,7 +102,7 @@ func (s *shares) endPeriod(now time.Duration) {
 	}
 	s.wasDelayed = isDelayed
 	switch {
-	case len(s.recent)+len(s.earlier) < 2:
+	case !s.hasSeveralTenants():
 		s.limit = 0 // A tenant that is alone delays nobody, and gets the throughput of long turns.
 	case isDelayed && s.totalCost.Seconds()/seconds > minTotalLoad:
 		s.limit = max(minLimit, limitDecrease*min(cmp.Or(s.limit, heaviestLoad), heaviestLoad))

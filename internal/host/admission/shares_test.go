@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -114,5 +115,56 @@ func TestDelayWithAnotherCauseLimitsNoModerateTenant(t *testing.T) {
 		require.True(t, loop.HasShare(floodingTenant))
 		loop.ChargeShare(floodingTenant, 10*time.Millisecond)
 		require.True(t, loop.HasShare(floodingTenant))
+	}
+}
+
+// startBackend submits a request of tenant in each interval, and returns the latencies. A refusal counts as an hour.
+func (l *testLoop) startBackend(tenant admission.Tenant, interval time.Duration) *[]time.Duration {
+	var latencies []time.Duration
+	nextAt := l.now
+	var submit func()
+	submit = func() {
+		for ; nextAt <= l.now; nextAt += interval {
+			submittedAt := nextAt
+			if _, isAdmitted := l.CheckShare(tenant, admission.Read); !isAdmitted {
+				latencies = append(latencies, time.Hour)
+				continue
+			}
+			l.UseShare(tenant, admission.Read, requestCost, func() {
+				l.Post(admission.Control, func() {
+					l.now += requestCost
+					latencies = append(latencies, l.now-submittedAt)
+				})
+			})
+		}
+		l.clock.Schedule(interval, submit)
+	}
+	submit()
+	return &latencies
+}
+
+// runWithSteal pauses the loop for the fraction steal of duration. The pauses are exponentially distributed.
+func (l *testLoop) runWithSteal(duration, meanPause time.Duration, steal float64) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for endAt := l.now + duration; l.now < endAt; {
+		l.runFor(time.Duration(random.ExpFloat64()*float64(meanPause)*(1-steal)/steal), 0)
+		l.pauseFor(time.Duration(random.ExpFloat64() * float64(meanPause)))
+	}
+}
+
+func TestCPUStealLeavesAHeavyTenantTheSpareCapacity(t *testing.T) {
+	for _, meanPause := range []time.Duration{3 * time.Millisecond, 10 * time.Millisecond, 30 * time.Millisecond} {
+		for _, steal := range []float64{0.03, 0.15, 0.5} {
+			loop := newTestLoop()
+			typistLatencies, latencies := loop.startTypist(typingTenant), loop.startBackend(floodingTenant, 3*requestCost)
+			loop.runWithSteal(time.Minute, meanPause, steal)
+			require.Zero(t, countAbove(*latencies, admission.MaxDelay), "mean pause %s, steal %v", meanPause, steal)
+
+			loop.startFlood(otherFloodingTenant, 1000)
+			loop.runFor(3*time.Second, 0)
+			*typistLatencies = nil
+			loop.runFor(10*time.Second, 0)
+			require.Less(t, countAbove(*typistLatencies, 20*time.Millisecond), len(*typistLatencies)/100, "a flood after the steal")
+		}
 	}
 }

@@ -42,7 +42,7 @@ type Loop struct {
 func New[A Alarm](newAlarm func(onExpiry func()) A) *Loop {
 	now := time.Now()
 	l := &Loop{clock: host.NewClock(now), startedAt: now, wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
-	l.alarm, l.admission = newAlarm(l.wake), admission.New(admission.Config{Clock: l.clock, Now: l.Now, Wake: l.wake})
+	l.alarm, l.admission = newAlarm(l.wake), admission.New(admission.Config{Clock: l.clock, Now: l.Now, Wake: l.wake, GetCPUTime: nonblocking.GetCPUTime})
 	l.probe = NewInputProbe(newAlarm)
 	l.AnswerUnread = func(*wire.Frame) {}
 	l.watchdog = NewWatchdog(WatchdogConfig{

@@ -51,6 +51,21 @@ test("the timeout of a request lets a transfer finish, and ends one that stalls 
   expect(outcomes).toEqual(["success", "timeout", "timeout"]);
 });
 
+test("the timeout of a request starts again at each in_progress", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  let code = "in_progress";
+  let outcome: string | undefined;
+  retryRequest({}, () => Promise.reject(createRetryableError(code, "injected"))).catch(
+    (error: BivaneError) => (outcome = error.code),
+  );
+  await vi.advanceTimersByTimeAsync(100_000);
+  expect(outcome).toBeUndefined();
+  code = "unavailable";
+  await vi.advanceTimersByTimeAsync(30_000);
+  expect(outcome).toBe("timeout");
+});
+
 test("a refusal after an attempt without an answer has an unknown outcome", async () => {
   const attempt = vi
     .fn()
