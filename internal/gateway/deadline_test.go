@@ -95,6 +95,27 @@ func TestResultOfASlowAppendAnswersOnlyOneEqualRequest(t *testing.T) {
 	}
 }
 
+func TestRepetitionGetsTheRetryableFailureOfASlowAppend(t *testing.T) {
+	t.Parallel()
+	const post = "POST /v1/docs/notes/edits"
+	f, body := startGateway(t, gateway.Config{}), strings.Repeat("x", 1<<20)
+	f.requireWriteOutcome("201 ", "PUT /v1/docs/notes", "")
+	var failAttempt func()
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if response := execute(); request.GetAppend() != nil && failAttempt == nil {
+			failAttempt = func() {
+				done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the edit is still being replicated"))
+			}
+		} else {
+			done(response)
+		}
+	})
+	f.requireWriteOutcome(inProgress, post, body)
+	f.service.Run(func() { failAttempt() })
+	f.requireWriteOutcome("503 unavailable", post, body)
+	require.EqualValues(t, 1, f.service.ReadAll("notes").Seq)
+}
+
 func TestRefusalOfASlowAppendIsNotRepeated(t *testing.T) {
 	t.Parallel()
 	const post = "POST /v1/docs/notes/edits?client_id=c&client_seq="

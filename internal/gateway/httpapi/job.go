@@ -160,7 +160,8 @@ func (c *call) joinJob(joined *job, spec jobSpec) (isAnswer bool, failure *proto
 	case failure != nil:
 		return false, failure
 	case joined.result.failure.GetRetryable():
-		return false, nil
+		// The outcome is unknown, so only the client can decide whether another attempt is safe.
+		return true, nil
 	case spec.acceptJoined == nil:
 		return true, nil
 	default:
@@ -168,7 +169,7 @@ func (c *call) joinJob(joined *job, spec jobSpec) (isAnswer bool, failure *proto
 	}
 }
 
-// startJob passes the request's memory to the job. A revocation of its token ends the job before its next step.
+// startJob passes the request's memory to the job. A revocation of its token ends the job's context.
 func (c *call) startJob(spec jobSpec) *job {
 	ctx, cancel := context.WithTimeout(context.Background(), maxJobDuration)
 	started, gate, bodyMemory := &job{cancel: cancel, done: make(chan struct{})}, c.config.Gate, c.bodyMemory
