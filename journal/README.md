@@ -390,6 +390,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One client's refusals starve other HTTP writers](bugs/refusals-starve-http-writers.md)
 - [A starting node with a slow clock accepted expired tokens](bugs/slow-clock-at-start.md)
 - [A follower with a slow disk exceeded `memory_mb`](bugs/slow-disk-exceeds-memory.md)
+- [A retried snapshot lost its content, and reading it ended the nodes](bugs/shared-parts-discarded.md)
 - [Slow downloads make a node refuse another large document](bugs/slow-downloads.md)
 - [The TypeScript client keeps a dead connection for 16 s to minutes](bugs/slow-failover-after-repeated-silences.md)
 - [A slow move blocked the repair and the deletion of its document](bugs/slow-move-blocks-repair.md)

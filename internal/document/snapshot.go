@@ -164,9 +164,20 @@ func (s *Split) discardReplacedSnapshots(lastIndex uint64) {
 		if index != replaced[0] {
 			continue
 		}
+		if len(command.PartIndexes) > 0 && s.mayShareParts(command.PartIndexes[0], replaced[1]) {
+			command.PartIndexes = nil
+		}
 		if len(command.Edits) == 0 {
 			command.PartIndexes = append(command.PartIndexes, index)
 		}
 		s.log.NoteReplacedEntries(command.PartIndexes, replaced[1])
 	}
+}
+
+// mayShareParts reports whether the snapshot at successorIndex or an edit may list the parts from firstPartIndex.
+// Requests with equal data that are staged together share their parts, and such snapshots follow each other (finishStaging).
+func (s *Split) mayShareParts(firstPartIndex, successorIndex uint64) bool {
+	index, successor := s.content.readCommand(successorIndex)
+	return index != successorIndex || slices.Contains(successor.PartIndexes, firstPartIndex) ||
+		slices.ContainsFunc(s.state.LargeEdits, func(large *wire.LargeEdit) bool { return large.PartIndexes[0] == firstPartIndex })
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -148,6 +150,34 @@ func (c *cluster) checkSnapshotAndEdits(expected *wire.Snapshot, edits ...string
 	require.Nil(c.t, response.Error)
 	require.True(c.t, proto.Equal(expected, response.Page.Snapshot))
 	require.Equal(c.t, edits, listContents(&wire.Page{Edits: response.Page.Edits}))
+}
+
+func TestReplacedSnapshotKeepsThePartsThatItsRetriesShare(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	snapshot := makeLargeSnapshot(1, 1)
+	c.startSnapshots(0, snapshot, snapshot, snapshot)()
+	c.RunFor(time.Minute)
+	c.checkSnapshotAndEdits(snapshot)
+}
+
+func TestReplacedSnapshotKeepsThePartsThatAnEqualEditShares(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	update := yjstest.EncodeInsertion(1, 0, strings.Repeat("x", 8<<20))
+	waitForSnapshot := c.startSnapshots(0, &wire.Snapshot{Seq: 1, Data: update})
+	c.runUntilPartsAreSent()
+	request := newAppend(2, string(update))
+	request.Flags = wire.FlagYjs
+	require.Nil(t, c.submitAppend(0, request).Error)
+	waitForSnapshot()
+	for range 3 {
+		c.writeSnapshot(1, "A")
+	}
+	c.RunFor(time.Minute)
+	edits := c.readEdits(3, 1)
+	require.Len(t, edits, 1)
+	require.Zero(t, strings.Compare(string(update), edits[0]))
 }
 
 func TestEditsContinueBetweenThePartsOfALargeSnapshot(t *testing.T) {
