@@ -21,13 +21,16 @@ const (
 	// A process that uses minSaturatedCores keeps its headroom while it grows beyond minSaturatedBytes. A mass open would
 	// otherwise have 2.4 times as many collections (journal/decisions/mass-opens.md).
 	minSaturatedCores, minSaturatedBytes = 0.8, 128 << 20
+	// Between two collections, the headroom shrinks only until the garbage fills maxFilledShare of it.
+	maxFilledShare = 0.75
 	// minRateInterval is the shortest time over which the allocation rate is measured.
 	minRateInterval = time.Second
 )
 
-// collectorCounters describe a process. All but liveBytes are totals since its start.
+// collectorCounters describe a process. All but liveBytes and usedBytes are totals since its start.
 type collectorCounters struct {
-	liveBytes, allocatedBytes  float64
+	liveBytes, usedBytes       float64
+	allocatedBytes             float64
 	collectorTime, processTime time.Duration
 	cycleCount                 uint64
 	readAt                     time.Time
@@ -36,12 +39,13 @@ type collectorCounters struct {
 func readCollectorCounters() collectorCounters {
 	samples := []runtimemetrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/memory/classes/heap/objects:bytes"},
 	}
 	runtimemetrics.Read(samples)
 	return collectorCounters{
 		liveBytes: float64(samples[0].Value.Uint64()), allocatedBytes: float64(samples[1].Value.Uint64()),
 		collectorTime: time.Duration(samples[2].Value.Float64() * float64(time.Second)), processTime: nonblocking.GetCPUTime(),
-		cycleCount: samples[3].Value.Uint64(), readAt: time.Now(),
+		cycleCount: samples[3].Value.Uint64(), usedBytes: float64(samples[4].Value.Uint64()), readAt: time.Now(),
 	}
 }
 
@@ -57,6 +61,7 @@ type collectorPacer struct {
 	isGrowing, isSaturated bool
 	// allocationRate is in bytes for each nanosecond of CPU time.
 	allocationRate float64
+	headroomBytes  float64
 }
 
 // adjustHeadroom runs after each collection. It also runs periodically, so that the quiet time after a burst does not fill
@@ -83,7 +88,10 @@ func (p *collectorPacer) endStart() {
 
 // choosePercent returns a value for GOGC.
 func (p *collectorPacer) choosePercent(current collectorCounters) int {
+	// A goal near the present heap would start a collection before the process has all its processors.
+	floorBytes := min(p.headroomBytes, (current.usedBytes-current.liveBytes)/maxFilledShare)
 	if start := p.cycleStart; current.cycleCount > start.cycleCount {
+		floorBytes = 0 // usedBytes includes garbage that is not swept yet.
 		p.cycleTime = (current.collectorTime - start.collectorTime) / time.Duration(current.cycleCount-start.cycleCount)
 		p.isGrowing = current.liveBytes-start.liveBytes > minSurvivorShare*(current.allocatedBytes-start.allocatedBytes)
 		p.cycleStart = current
@@ -93,9 +101,11 @@ func (p *collectorPacer) choosePercent(current collectorCounters) int {
 		p.isSaturated = float64(current.processTime-start.processTime) >= minSaturatedCores*float64(current.readAt.Sub(start.readAt))
 		p.rateStart = current
 	}
-	headroomBytes := float64(minHeadroomBytes)
+	headroomBytes := max(minHeadroomBytes, floorBytes)
 	if !p.isGrowing || p.isSaturated && current.liveBytes >= minSaturatedBytes {
 		headroomBytes = max(headroomBytes, p.allocationRate*float64(p.cycleTime)/collectorShare)
 	}
-	return int(min(max(100*headroomBytes/max(1, current.liveBytes), minHeadroomPercent), maxHeadroomPercent))
+	percent := min(max(100*headroomBytes/max(1, current.liveBytes), minHeadroomPercent), maxHeadroomPercent)
+	p.headroomBytes = percent * current.liveBytes / 100
+	return int(percent)
 }

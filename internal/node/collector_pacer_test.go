@@ -32,3 +32,11 @@ func TestHeadroomKeepsTheCollectorAtItsShare(t *testing.T) {
 		require.InDelta(t, step.expectedPercent, pacer.choosePercent(counters), 1, step.name)
 	}
 }
+
+func TestHeadroomDoesNotShrinkBelowTheGarbage(t *testing.T) {
+	var pacer collectorPacer
+	counters := collectorCounters{liveBytes: 100 << 20, allocatedBytes: 1 << 30, collectorTime: time.Second, processTime: time.Second, cycleCount: 1, readAt: time.Now()}
+	require.Equal(t, maxHeadroomPercent, pacer.choosePercent(counters))
+	counters.usedBytes, counters.processTime, counters.readAt = 190<<20, 2*time.Second, counters.readAt.Add(5*time.Second)
+	require.Equal(t, 120, pacer.choosePercent(counters))
+}

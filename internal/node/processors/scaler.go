@@ -22,8 +22,8 @@ const (
 	// These are fractions of one core. Below minUtilization the saving is smaller than the cost of sampling.
 	minUtilization, maxUtilization = 0.01, 0.7
 	// maxHeapGrowth is the fraction of the heap's growth toward its goal at which a collection is near. The runtime starts
-	// one at 0.95 if the process allocates slowly, and runtime.GOMAXPROCS then blocks until that collection has ended.
-	maxHeapGrowth = 0.88
+	// one at 0.85 to 0.95 under a light load, and runtime.GOMAXPROCS then blocks until that collection has ended.
+	maxHeapGrowth = 0.8
 	// A process whose threads wait for a core or a disk is overloaded at any utilization. Its work then waits for over
 	// maxQueueDelay, or its timers are over maxLateness late.
 	maxQueueDelay, maxLateness = 3 * time.Millisecond, 10 * time.Millisecond
