@@ -137,6 +137,9 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	for _, key := range unregisteredKeys[:min(len(unregisteredKeys), maxListedDocumentCount)] {
 		status.UnregisteredDocuments = append(status.UnregisteredDocuments, location.DocumentID(key))
 	}
+	if status.Draining {
+		status.UnawareNodes = m.listUnawareNodes()
+	}
 	if m.countQueued != nil {
 		status.QueuedConnections = uint32(m.countQueued())
 	}

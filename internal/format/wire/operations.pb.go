@@ -1134,6 +1134,8 @@ type NodeStatus struct {
 	Refusal string `protobuf:"bytes,41,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Replicas that are set aside, because their home shards do not register their histories.
 	UnregisteredReplicas uint32 `protobuf:"varint,50,opt,name=unregistered_replicas,json=unregisteredReplicas,proto3" json:"unregistered_replicas,omitempty"`
+	// At a draining node: the ShardGuard.unaware of the home shards that pin its replicas.
+	UnawareNodes []string `protobuf:"bytes,520,rep,name=unaware_nodes,json=unawareNodes,proto3" json:"unaware_nodes,omitempty"`
 	// The first document IDs of those replicas.
 	UnregisteredDocuments []string `protobuf:"bytes,51,rep,name=unregistered_documents,json=unregisteredDocuments,proto3" json:"unregistered_documents,omitempty"`
 	// The newest cluster version that the node's build supports, or 0 if it is unreachable.
@@ -1350,6 +1352,13 @@ func (x *NodeStatus) GetUnregisteredReplicas() uint32 {
 		return x.UnregisteredReplicas
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUnawareNodes() []string {
+	if x != nil {
+		return x.UnawareNodes
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetUnregisteredDocuments() []string {
@@ -1991,7 +2000,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xf4\b\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\x9a\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2020,7 +2029,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x14quarantined_replicas\x18\x1f \x01(\rR\x13quarantinedReplicas\x12'\n" +
 	"\x0fnetwork_warning\x18( \x01(\tR\x0enetworkWarning\x12\x18\n" +
 	"\arefusal\x18) \x01(\tR\arefusal\x123\n" +
-	"\x15unregistered_replicas\x182 \x01(\rR\x14unregisteredReplicas\x125\n" +
+	"\x15unregistered_replicas\x182 \x01(\rR\x14unregisteredReplicas\x12$\n" +
+	"\runaware_nodes\x18\x88\x04 \x03(\tR\funawareNodes\x125\n" +
 	"\x16unregistered_documents\x183 \x03(\tR\x15unregisteredDocuments\x12.\n" +
 	"\x13max_cluster_version\x18< \x01(\rR\x11maxClusterVersion\x12/\n" +
 	"\x13restoring_documents\x18F \x01(\rR\x12restoringDocuments\x12\x17\n" +

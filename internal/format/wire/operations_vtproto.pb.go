@@ -419,6 +419,11 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.RestoringDocuments = m.RestoringDocuments
 	r.CutOff = m.CutOff
 	r.QueuedConnections = m.QueuedConnections
+	if rhs := m.UnawareNodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnawareNodes = tmpContainer
+	}
 	if rhs := m.UnregisteredDocuments; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1671,6 +1676,17 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnawareNodes) > 0 {
+		for iNdEx := len(m.UnawareNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnawareNodes[iNdEx])
+			copy(dAtA[i:], m.UnawareNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnawareNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.QueuedConnections != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedConnections))
 		i--
@@ -2901,6 +2917,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.QueuedConnections != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedConnections))
+	}
+	if len(m.UnawareNodes) > 0 {
+		for _, s := range m.UnawareNodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6424,6 +6446,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 520:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnawareNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnawareNodes = append(m.UnawareNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -390,3 +390,24 @@ func TestStatusNamesTheSitesThatDoNotAnswerInTime(t *testing.T) {
 	require.Len(t, status.Nodes, len(c.Nodes()))
 	require.Zero(t, status.UnavailableSplits)
 }
+
+func TestStatusNamesTheNodesThatADrainOfPinnedVotersWaitsFor(t *testing.T) {
+	c := newCluster(t)
+	shardKey := location.HomeShardKey(location.DocumentKey(documentID))
+	var voters []*world.Node
+	for _, node := range c.Nodes()[nodesPerSite:] {
+		if getFabric(node).Engine().Catalog().FindState(shardKey) != nil {
+			voters = append(voters, node)
+		}
+	}
+	voters[0].Crash()
+	voters[1].Crash()
+	c.RunFor(time.Minute)
+	require.NoError(t, c.setDraining(&wire.Target{Node: voters[2].Self.Name}, true))
+	c.RunFor(30 * time.Second)
+	require.Regexp(t, "cannot finish.*"+voters[0].Self.Name+".*"+voters[1].Self.Name, fmt.Sprint(c.collectStatus().Problems))
+
+	voters[0].Start()
+	c.RunFor(time.Minute)
+	require.Empty(t, c.collectStatus().Problems)
+}
