@@ -56,9 +56,10 @@ func (e *exchanger) buildQuery(kind queryKind) *wire.SiteQuery {
 	if kind&queryLongLinks != 0 {
 		query.LongLinkIds = o.table.listIdealIDs()
 	}
-	switch {
-	case kind&queryStaleSites != 0:
+	if kind&queryStaleSites != 0 {
 		query.StaleDigests = listDigests(takeFirst(sortSites(o.table.listCachedSites(), getAnnouncementTime), 2*staleReportCount))
+	}
+	switch {
 	case kind == queryRing:
 		query.KnownDigests = listDigests(o.sites.ring.listAround(o.local.ringID, true))
 	case kind != 0:
