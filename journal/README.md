@@ -47,6 +47,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [raft-package.md](decisions/raft-package.md): the rules of Raft without I/O, and callbacks that run after a step.
 - [old-disks.md](decisions/old-disks.md): the recovery rules that keep one owner when nodes start from old disks.
 - [resumed-terms.md](decisions/resumed-terms.md): opening a closed document without an election.
+- [mass-opens.md](decisions/mass-opens.md): writing to 200,000 closed documents after a restart, and what still keeps that above 10 s.
 - [cheap-opens.md](decisions/cheap-opens.md): the CPU time of an open, a first edit and a close.
 - [recovery-time.md](decisions/recovery-time.md): the round trips and the CPU time of a recovery under those rules.
 - [stop-token-confirmation.md](decisions/stop-token-confirmation.md): what a planned restart needs beside the holders of its token.

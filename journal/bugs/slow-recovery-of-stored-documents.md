@@ -30,3 +30,5 @@ The other scenarios with recorded misses ran unchanged at 57600c33, on one host 
 This does not refute the misses on slower hosts. Their nodes ran out of CPU, as in the test below.
 
 `TestEveryStoredDocumentIsWritableSoonAfterARestart` in `harness/simulation` is expected to fail.
+
+[Mass opens](../decisions/mass-opens.md) has the later work, which brought `restart-stored` to 14.3 s, and the profile of what remains.

@@ -39,7 +39,8 @@ One run of `BenchmarkListing` on a shared machine, for a tenant with 5,000 docum
 | A page of 1,000 IDs: median, and CPU time on all nodes | 209 ms, 134 ms | 208 ms, 109 ms |
 | An empty poll | 159 ms, 49 ms | 159 ms, 51 ms |
 
-The feed raised the CPU time of a close from 91 to 214 µs, and after a load of 200,000 documents its publications keep documents loaded for minutes. [Cheap opens](cheap-opens.md) has the details.
+The feed first raised the CPU time of a close from 91 to 214 µs ([cheap opens](cheap-opens.md)). Its marks have since [left the log](duties.md). Each replica of a home shard also read the stored summary,
+which was 14% of a close's profile. The shard's owner now resolves a batch before it proposes it, and the others only write. That takes a checkpoint with each entry, because such an entry must not be applied twice.
 
 ## Tests
 

@@ -237,7 +237,8 @@ func (b *backlog) startReview() {
 func (b *backlog) startAttempt(due attempt) {
 	key, engine := due.key, b.scheduler.engine
 	state := engine.Catalog().FindState(key)
-	if state == nil {
+	// A load or a write would take the document out of its batch of moves.
+	if state == nil || engine.Catalog().IsClaimed(key) {
 		return
 	}
 	pendingMask := due.mask & b.findStartable(key, state)
@@ -282,6 +283,10 @@ func (b *backlog) deferWake(key string) {
 // wakeGroup first looks for the marks in the replica's own log, which costs no message.
 func (b *backlog) wakeGroup(key string, done func()) {
 	engine := b.scheduler.engine
+	if engine.Catalog().IsClaimed(key) {
+		done()
+		return
+	}
 	if duties := engine.Catalog().FindDuties(key); duties != nil && b.selectEnabled(duties.OpenMask) != 0 {
 		if replica := engine.Load(key); replica != nil {
 			replica.UpdateSettledDuties()

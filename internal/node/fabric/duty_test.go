@@ -173,3 +173,17 @@ func TestFollowerThatMissesTheNoticeLearnsOfTheDutyLater(t *testing.T) {
 	c.requireClosedForGood()
 	require.Equal(t, []uint64{1}, log.seqs)
 }
+
+func TestBacklogWaitsForAReplicaInABatchOfMoves(t *testing.T) {
+	c, log := newDutyCluster(t, duty.Policy{Interval: time.Second, IsBlocked: true})
+	c.appendEdits(0, 1, "a")
+	c.RunFor(30 * time.Second)
+	owner := c.findLastOwner()
+	claimed := getFabric(owner).Engine().ClaimClosed(location.DocumentKey(documentID))
+	log.policy.IsBlocked = false
+	c.RunFor(10 * time.Second)
+	require.True(t, claimed.IsClaimed())
+	owner.Do(claimed.Release)
+	c.RunFor(10 * time.Second)
+	require.Equal(t, []uint64{1}, log.seqs)
+}
