@@ -17,6 +17,8 @@ import (
 type connection struct {
 	*Handler
 	socket *socket.Conn
+	// handshake is done when ServeHTTP has returned.
+	handshake sync.WaitGroup
 	// lastID is the ID of the last Open or Request. The reader owns it.
 	lastID uint32
 	// message is the one that the reader is handling. As a local variable it would escape to the heap.

@@ -112,14 +112,14 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, failure)
 		return
 	}
-	c := &connection{Handler: h, sessions: map[uint32]*session{}, spill: spillState{ticket: rand.Uint64(), connectedAt: time.Now()}}
+	c := &connection{Handler: h, spill: spillState{ticket: rand.Uint64(), connectedAt: time.Now()}}
 	// OnShutdown may run as soon as Upgrade has registered the connection.
-	upgraded := make(chan struct{})
-	defer close(upgraded)
+	c.handshake.Add(1)
+	defer c.handshake.Done()
 	options := socket.Options{
 		Subprotocol: protocol.Subprotocol, Coalesce: true, Heartbeat: heartbeat, OnDrain: c.resumeSessions,
 		OnShutdown: func() {
-			<-upgraded
+			c.handshake.Wait()
 			c.closeIfUnhealthy()
 		},
 	}

@@ -100,6 +100,9 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 		options.SuspectedSite = open.SuspectedSite
 	}
 	s.catchUp = &catchUp{options: options, vector: vector}
+	if c.sessions == nil {
+		c.sessions = map[uint32]*session{} // A standby or a probe never needs it.
+	}
 	c.sessions[id] = s
 	c.socket.SetSessionCount(len(c.sessions))
 	if s.isYjs {

@@ -16,7 +16,12 @@ var (
 	rawInputOffset  = findTLSField[bytes.Buffer]("rawInput")
 	plaintextOffset = findTLSField[bytes.Reader]("input")
 	handshakeOffset = findTLSField[bytes.Buffer]("hand")
+	// These two keep secrets that only the handshake and ConnectionState use.
+	exporterOffset   = findTLSField[keyExporter]("ekm")
+	resumptionOffset = findTLSField[[]byte]("resumptionSecret")
 )
+
+type keyExporter = func(label string, context []byte, length int) ([]byte, error)
 
 // recordBufferPool holds the rawInput of idle connections.
 var recordBufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -44,6 +49,8 @@ func (c *encryptedConn) releaseBuffers() {
 		rawInput.Reset()
 		*c.borrowed = *rawInput
 		recordBufferPool.Put(c.borrowed)
+	} else {
+		*getTLSField[keyExporter](c.Conn, exporterOffset), *getTLSField[[]byte](c.Conn, resumptionOffset) = nil, nil
 	}
 	*rawInput, *handshake, *plaintext = bytes.Buffer{}, bytes.Buffer{}, bytes.Reader{}
 	c.borrowed, c.isReleased = nil, true
