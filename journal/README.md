@@ -135,6 +135,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 ### Performance across the layers
 
 - [cpu-per-edit.md](decisions/cpu-per-edit.md): the CPU time of an edit on a typical node.
+- [one-processor.md](decisions/one-processor.md): one processor under light load, heartbeats, and the time of each kind of request.
+- [heap-size.md](decisions/heap-size.md): the collector's headroom, and the live heap of documents and connections.
 - [edit-path.md](decisions/edit-path.md): the CPU time of an edit on a saturated node.
 - [cost-of-fixes.md](decisions/cost-of-fixes.md): the saturated edit path before and after the fixes since the second release.
 - [fan-out.md](decisions/fan-out.md): delivering edits to thousands of subscribers.
