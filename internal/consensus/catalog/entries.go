@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
 	"unsafe"
 
@@ -73,18 +74,11 @@ func getTag(position uint64) uint16 { return uint16(position * location.ShardCou
 func (t *entryTable) findIndex(target Cursor) (entries *[]entry, index int, isFound bool) {
 	rangeIndex, tag := getRangeIndex(target.position), getTag(target.position)
 	entries, tags := &t.ranges[rangeIndex], t.tags[rangeIndex]
-	// Positions are hashes, so the proportional index is near.
-	for index = int(tag) * len(tags) >> 16; index > 0 && tags[index-1] >= tag; {
-		index--
-	}
-	for ; index < len(tags) && tags[index] <= tag; index++ {
-		if tags[index] == tag {
-			if order := (*entries)[index].compareTo(target); order >= 0 {
-				return entries, index, order == 0
-			}
-		}
-	}
-	return entries, index, false
+	start, _ := slices.BinarySearch(tags, tag)
+	// Few entries share a tag, unless a client has chosen their IDs.
+	count := sort.Search(len(tags)-start, func(offset int) bool { return tags[start+offset] > tag })
+	index, isFound = sort.Find(count, func(offset int) int { return -(*entries)[start+offset].compareTo(target) })
+	return entries, start + index, isFound
 }
 
 func (e *entry) compareTo(target Cursor) int {
