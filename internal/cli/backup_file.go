@@ -45,6 +45,10 @@ func scanBackup(ctx context.Context, input io.Reader, name string, visit func(*a
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
+	// Every release that records the ID refuses a cluster of another release. Its documents without a window are copies.
+	if file.ClusterId != 0 {
+		file.missingWindowsCount = 0
+	}
 	return file, nil
 }
 

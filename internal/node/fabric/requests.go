@@ -291,7 +291,7 @@ func (w wiring) CheckReady() *wire.Error {
 
 // CheckClusterVersion implements session.Handler. A new node has the cluster's ID before it has the cluster's version.
 func (w wiring) CheckClusterVersion() *wire.Error {
-	if failure := w.CheckReady(); failure != nil || w.env.ClusterVersion.IsFinalized() || w.overlay.IsJoined() {
+	if failure := w.CheckReady(); failure != nil || w.env.ClusterVersion.IsFinalized() || w.overlay.IsJoined() && w.membership.HasClusterState() {
 		return failure
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q is joining, and does not know the cluster version yet", w.env.Self.Name)
