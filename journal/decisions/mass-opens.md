@@ -33,6 +33,16 @@ The catalog is read and indexed on two processors without collections. That took
 
 On 32 quiet cores, the scenario itself took about 17 s after the first row, and 14.3 s after the last. With profiling it took about 17 s both times.
 
+`BenchmarkStoredLifecycle` shows the price. Its 40,000 documents stay open, so their followers are evicted in vain. It gives the CPU time of three nodes in µs, from single runs on the same busy cores.
+
+| build | open | first edit | close | restart and write |
+|---|---|---|---|---|
+| e71937df | 103 | 98 | 419 | 264, without most closes |
+| After these changes, two runs | 145, 143 | 125, 132 | 275, 257 | 280, 268, with early closes |
+| The goal | 80 | 40 | 50 | |
+
+Two thirds of the open's rise are collections, because a [small heap now has less headroom](heap-size.md). A close with its summary is about 30 writes of the store on all replicas, so 50 µs needs fewer keys.
+
 ## Wrong guesses
 
 - Eviction from a queue of 8,192 followers cost 5% of the loop in cache misses. Evicting in the same turn costs as much in the profile, because the write of the state moved there. It stayed because it has less state.
