@@ -111,6 +111,9 @@ func (t *route) handleAnswer(pending *pendingRequest, response *wire.Response, r
 func (t *route) handleRefusal(pending *pendingRequest, response *wire.Response) {
 	env, class, hint := t.router.env, ClassifyRequest(pending.request), response.Error.GetRetryAfter()
 	pending.recordFailure(response)
+	if pending.target == t.target && location.IsShardKey(t.key) {
+		t.failures.cause = response.Error // It keeps isHomeShardMerelySlow true while a window paces the requests.
+	}
 	// The window of a throttled tenant holds its requests, and not those of other tenants.
 	if pending.target == t.target && !response.IsThrottled && t.heldUntil[class] <= env.Clock.Now() {
 		t.failures.cause = response.Error
