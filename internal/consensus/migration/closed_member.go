@@ -1,9 +1,11 @@
 package migration
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -18,6 +20,7 @@ const (
 
 // memberBatch holds a node's claims for a batch that another node leads.
 type memberBatch struct {
+	leader   *link.Peer
 	replicas map[string]*replication.ClosedReplica
 	// keys lists the keys of replicas in a deterministic order.
 	keys   []string
@@ -40,9 +43,13 @@ func (m *Migrator) HandleClosedStep(from *link.Peer, message *wire.Message) {
 			from.Reply(call, &wire.Message{Body: &wire.Message_ClosedStepResult{ClosedStepResult: result}})
 		}
 	}
+	if batch := m.memberBatches[step.BatchId]; batch != nil && batch.leader != from {
+		reply()
+		return
+	}
 	switch step.Kind {
 	case wire.ClosedStepKind_CLOSED_STEP_KIND_TAKE_OWNERSHIP:
-		m.takeOwnership(step, priority, result, reply)
+		m.takeOwnership(from, step, priority, result, reply)
 		return
 	case wire.ClosedStepKind_CLOSED_STEP_KIND_RELEASE:
 		m.releaseBatch(step.BatchId)
@@ -56,7 +63,7 @@ func (m *Migrator) HandleClosedStep(from *link.Peer, message *wire.Message) {
 		sliceSize = installSliceSize
 	}
 	visitInSlices(m.env, getClass(priority), len(step.Items), sliceSize, func(index int) {
-		result.IsAccepted[index] = from.BootID() == bootID && m.takeClosedStep(step, step.Items[index])
+		result.IsAccepted[index] = from.BootID() == bootID && m.takeClosedStep(from, step, step.Items[index])
 	}, func() {
 		if batch := m.memberBatches[step.BatchId]; batch != nil && len(batch.replicas) == 0 {
 			m.releaseBatch(step.BatchId)
@@ -67,25 +74,26 @@ func (m *Migrator) HandleClosedStep(from *link.Peer, message *wire.Message) {
 	})
 }
 
-func (m *Migrator) takeClosedStep(step *wire.ClosedStep, item *wire.ClosedItem) (isAccepted bool) {
+func (m *Migrator) takeClosedStep(from *link.Peer, step *wire.ClosedStep, item *wire.ClosedItem) (isAccepted bool) {
 	switch step.Kind {
 	case wire.ClosedStepKind_CLOSED_STEP_KIND_CLAIM:
-		replica := m.engine.ClaimClosed(item.Key)
+		replica := m.claimForMember(from, item.Key)
 		if replica != nil && replica.GetFingerprintHash() != item.FingerprintHash {
 			replica.Release()
 			return false
 		}
-		return m.addToBatch(step.BatchId, replica)
+		return m.addToBatch(from, step.BatchId, replica)
 	case wire.ClosedStepKind_CLOSED_STEP_KIND_INSTALL:
-		return m.addToBatch(step.BatchId, m.installClosed(item.Key, item.Chunk))
+		header := item.Chunk.GetHeader()
+		return isOnPeer(header.GetRecord().GetConfiguration(), header.GetSenderId(), from) && m.addToBatch(from, step.BatchId, m.installClosed(item.Key, item.Chunk))
 	}
 	batch := m.memberBatches[step.BatchId]
-	if batch == nil || batch.replicas[item.Key] == nil || !batch.replicas[item.Key].IsClaimed() {
+	if batch == nil || batch.leader != from || batch.replicas[item.Key] == nil || !batch.replicas[item.Key].IsClaimed() {
 		return false
 	}
 	switch replica := batch.replicas[item.Key]; step.Kind {
 	case wire.ClosedStepKind_CLOSED_STEP_KIND_VOTE:
-		return replica.GrantVote(item.Term, item.CandidateId)
+		return isOnPeer(replica.Configuration(), item.CandidateId, from) && replica.GrantVote(item.Term, item.CandidateId)
 	case wire.ClosedStepKind_CLOSED_STEP_KIND_APPEND:
 		return replica.AppendConfiguration(item.Record)
 	case wire.ClosedStepKind_CLOSED_STEP_KIND_COMMIT:
@@ -96,10 +104,25 @@ func (m *Migrator) takeClosedStep(step *wire.ClosedStep, item *wire.ClosedItem) 
 	}
 }
 
+func isOnPeer(configuration *wire.Configuration, replicaID uint64, peer *link.Peer) bool {
+	return location.FindMember(configuration, replicaID).GetNode().GetName() == peer.Node().Name
+}
+
+// claimForMember is Engine.ClaimClosed, but also returns nil if peer has no replica in the group.
+func (m *Migrator) claimForMember(peer *link.Peer, key string) *replication.ClosedReplica {
+	replica := m.engine.ClaimClosed(key)
+	isPeer := func(member *wire.Member) bool { return member.Node.Name == peer.Node().Name }
+	if replica != nil && !slices.ContainsFunc(replica.Configuration().Members, isPeer) {
+		replica.Release()
+		return nil
+	}
+	return replica
+}
+
 // installClosed returns nil if the node refuses the replica.
 func (m *Migrator) installClosed(key string, chunk *wire.Chunk) *replication.ClosedReplica {
-	m.statistics.ReceivedBytes += chunk.GetStateBytes()
-	if chunk.GetHeader() == nil || m.inboundByKey[key] != nil || !m.admitChunk(key, chunk) {
+	m.statistics.ReceivedBytes += chunk.StateBytes
+	if m.inboundByKey[key] != nil || !m.admitChunk(key, chunk) {
 		return nil
 	}
 	var transfer receiver
@@ -109,13 +132,13 @@ func (m *Migrator) installClosed(key string, chunk *wire.Chunk) *replication.Clo
 }
 
 // addToBatch reports whether replica is not nil.
-func (m *Migrator) addToBatch(batchID uint64, replica *replication.ClosedReplica) bool {
+func (m *Migrator) addToBatch(leader *link.Peer, batchID uint64, replica *replication.ClosedReplica) bool {
 	if replica == nil {
 		return false
 	}
 	batch := m.memberBatches[batchID]
 	if batch == nil {
-		batch = &memberBatch{replicas: map[string]*replication.ClosedReplica{}}
+		batch = &memberBatch{leader: leader, replicas: map[string]*replication.ClosedReplica{}}
 		batch.expiry = m.env.Clock.AfterFunc(closedStepTimeout, func() { m.releaseBatch(batchID) })
 		m.memberBatches[batchID] = batch
 	}
@@ -138,13 +161,13 @@ func (m *Migrator) releaseBatch(batchID uint64) {
 }
 
 // takeOwnership moves each document of step to its present voters, with this node first.
-func (m *Migrator) takeOwnership(step *wire.ClosedStep, priority *wire.Priority, result *wire.ClosedStepResult, done func()) {
+func (m *Migrator) takeOwnership(from *link.Peer, step *wire.ClosedStep, priority *wire.Priority, result *wire.ClosedStepResult, done func()) {
 	nextIndex := 0
 	host.RunForEach(step.Items, func(item *wire.ClosedItem, finish func()) {
 		index := nextIndex
 		nextIndex++
 		m.env.Admission.Defer(getClass(priority), ownershipCost, func() {
-			replica := m.engine.ClaimClosed(item.Key)
+			replica := m.claimForMember(from, item.Key)
 			if replica == nil {
 				finish()
 				return

@@ -2,6 +2,7 @@ package fabric_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -96,6 +97,59 @@ func TestDocumentThatFailsAnyStepOfItsBatchIsRepairedAlone(t *testing.T) {
 	require.Len(t, isLost, 5)
 	require.True(t, c.isRepairedWithoutFirstSite())
 	c.requireSecondEdits(c.getSiteNodes(1)[0], 1)
+}
+
+func TestMemberRefusesAnotherFingerprintAndAnotherCandidate(t *testing.T) {
+	c := startBeforeClosedRepair(t)
+	// Each batch has one item changed in each of its first two steps.
+	changedKinds, appendedKeys := map[string]wire.ClosedStepKind{}, map[string]bool{}
+	c.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
+		for _, message := range frame.Messages {
+			switch step := message.GetClosedStep(); step.GetKind() {
+			case wire.ClosedStepKind_CLOSED_STEP_KIND_CLAIM:
+				step.Items[0].FingerprintHash++
+				changedKinds[fmt.Sprint(step.Items[0].Key, " in ", step.BatchId)] = step.Kind
+			case wire.ClosedStepKind_CLOSED_STEP_KIND_VOTE:
+				step.Items[len(step.Items)-1].CandidateId++
+				changedKinds[fmt.Sprint(step.Items[len(step.Items)-1].Key, " in ", step.BatchId)] = step.Kind
+			case wire.ClosedStepKind_CLOSED_STEP_KIND_APPEND:
+				for _, item := range step.Items {
+					appendedKeys[fmt.Sprint(item.Key, " in ", step.BatchId)] = true
+				}
+			}
+		}
+		return true
+	}
+	c.RunFor(15 * time.Second)
+	require.True(t, c.isRepairedWithoutFirstSite())
+	require.Greater(t, len(appendedKeys), batchedDocumentCount/2)
+	require.Len(t, slices.Compact(slices.Sorted(maps.Values(changedKinds))), 2)
+	for key, kind := range changedKinds {
+		require.False(t, appendedKeys[key], "%s has passed %s", key, kind)
+	}
+}
+
+func TestNodeWithoutAReplicaCannotLeadABatch(t *testing.T) {
+	c := startBeforeClosedRepair(t)
+	key := location.DocumentKey("0")
+	hasReplica := func(node *world.Node) bool { return getFabric(node).Engine().Catalog().HasState(key) }
+	survivors := c.Nodes()[nodesPerSite:]
+	member := survivors[slices.IndexFunc(survivors, hasReplica)]
+	outsider := survivors[slices.IndexFunc(survivors, func(node *world.Node) bool { return !hasReplica(node) })]
+	item := &wire.ClosedItem{Key: key}
+	member.Do(func() {
+		replica := getFabric(member).Engine().ClaimClosed(key)
+		item.FingerprintHash = replica.GetFingerprintHash()
+		replica.Release()
+	})
+	var result *wire.ClosedStepResult
+	outsider.Do(func() {
+		step := &wire.ClosedStep{BatchId: 1, Kind: wire.ClosedStepKind_CLOSED_STEP_KIND_CLAIM, Items: []*wire.ClosedItem{item}}
+		getFabric(outsider).Links().GetPeer(member.Self).Call(&wire.Message{Body: &wire.Message_ClosedStep{ClosedStep: step}}, time.Second,
+			func(reply *wire.Message, _ error) { result = reply.GetClosedStepResult() })
+	})
+	c.RunFor(time.Second)
+	require.Equal(t, []bool{false}, result.GetIsAccepted())
 }
 
 // submitToDocuments starts a request for one in interval of the stored documents.
