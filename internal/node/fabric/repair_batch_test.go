@@ -83,18 +83,23 @@ func (c *cluster) requireSecondEdits(entry *world.Node, interval int) {
 
 func TestDocumentThatFailsAnyStepOfItsBatchIsRepairedAlone(t *testing.T) {
 	c := startBeforeClosedRepair(t)
-	isLost := map[wire.ClosedStepKind]bool{}
-	c.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
+	isLost, raftCount := map[wire.ClosedStepKind]bool{}, 0
+	c.watchDocumentMessages(func(_ *world.Node, message *wire.Message) {
+		if message.GetRaft() != nil {
+			raftCount++
+		}
+	})
+	c.OnReceive = func(_, _ *world.Node, frame *wire.Frame) {
 		for _, message := range frame.Messages {
 			if step := message.GetClosedStep(); len(step.GetItems()) > 0 {
 				// The receiver has no replica with the empty key.
 				step.Items[c.Random.IntN(len(step.Items))], isLost[step.Kind] = &wire.ClosedItem{}, true
 			}
 		}
-		return true
 	}
 	c.RunFor(20 * time.Second)
 	require.Len(t, isLost, 5)
+	require.Positive(t, raftCount, "the documents that have left their batches are loaded")
 	require.True(t, c.isRepairedWithoutFirstSite())
 	c.requireSecondEdits(c.getSiteNodes(1)[0], 1)
 }
@@ -103,7 +108,7 @@ func TestMemberRefusesAnotherFingerprintAndAnotherCandidate(t *testing.T) {
 	c := startBeforeClosedRepair(t)
 	// Each batch has one item changed in each of its first two steps.
 	changedKinds, appendedKeys := map[string]wire.ClosedStepKind{}, map[string]bool{}
-	c.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
+	c.OnReceive = func(_, _ *world.Node, frame *wire.Frame) {
 		for _, message := range frame.Messages {
 			switch step := message.GetClosedStep(); step.GetKind() {
 			case wire.ClosedStepKind_CLOSED_STEP_KIND_CLAIM:
@@ -118,7 +123,6 @@ func TestMemberRefusesAnotherFingerprintAndAnotherCandidate(t *testing.T) {
 				}
 			}
 		}
-		return true
 	}
 	c.RunFor(15 * time.Second)
 	require.True(t, c.isRepairedWithoutFirstSite())
