@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
@@ -71,7 +72,8 @@ func TestIndexEqualsTheDocumentsAfterMovesFaultsAndRestartsOfTheIndexer(t *testi
 			delete(expected, documentID)
 		}
 		require.NoError(t, failed.Start())
-		require.NoError(t, failed.WaitReady(ctx))
+		// A document waits by design if a second replica fails before the first has recovered.
+		require.Eventually(t, func() bool { return failed.Admin().Call(ctx, http.MethodGet, "/readyz", nil, nil) == nil }, time.Minute, 20*time.Millisecond)
 		stopIndexer()
 	}
 	defer startIndexer(t, fabric, path)()
