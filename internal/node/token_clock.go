@@ -46,10 +46,11 @@ func (n *node) compareClocks() {
 		return
 	}
 	clock := &n.secrets.tokenClock
-	n.fabric.MeasureClockOffset(func(offset time.Duration) {
+	n.fabric.MeasureClockOffset(func(offset, medianOffset time.Duration) {
 		wasWrong := clock.checkOffset() != nil
 		clock.lastComparison.Store(&clockComparison{agreedTime: n.env.Clock.WallTime().Add(offset), measuredAt: time.Now(), offset: offset})
-		n.fabric.Revocations().SetTime(clock.readTime(), n.config.MaxTokenLifetime)
+		// A revocation that is dated a second early would spare a token that has just been issued.
+		n.fabric.Revocations().SetTime(n.env.Clock.WallTime().Add(medianOffset), n.config.MaxTokenLifetime)
 		if failure := clock.checkOffset(); failure != nil && !wasWrong {
 			n.logger.Error("tokens are checked by the time of the peers", "reason", failure.Message)
 		}

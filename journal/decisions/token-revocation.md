@@ -43,3 +43,9 @@ Sessions now end in the next second as well. A delay in each library was the alt
 
 On 100 processes at 50 emulated sites, with a y-websocket client at every node, the last connection closed 364 to 403 ms after the request, in four rounds. All four requests fell late in their second,
 and an early one adds up to 0.8 s. A client that ignored the close frame and kept typing had nothing stored that it typed later than 310 ms after the request.
+
+## Found in a review
+
+- A node whose clock was 2 to 4 s behind, which is within the tolerance for expiry, answered 200 and spared the tokens of the last seconds. Revocations are now dated by the median clock.
+- A tenant's admin could revoke an operator's subject under the tenant's prefix, in a loop, and so refused three of the operator's four attempts to revoke them. Revoking now obeys only the revocations that cover the requester's whole prefix.
+- A node that was paused for 3 s stored edits that had waited in its socket, before it read the revocation. That remains, and the reference says so.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -154,6 +155,21 @@ func TestSiteThatWasCutOffAppliesARevocation(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return c.getCode(node, token, "GET /v1/docs/team%2Fa", nil) == protocol.CodeTokenRevoked
 	}, testTimeout, 50*time.Millisecond)
+}
+
+func TestNodeWhoseClockIsSecondsOffDatesARevocationByItsPeers(t *testing.T) {
+	c := startTokenCluster(t, 4)
+	node := c.Nodes()[0]
+	for _, offset := range []time.Duration{-4 * time.Second, 4 * time.Second} {
+		require.NoError(t, c.AddFault(t.Context(), "clock", emulation.Fault{Nodes: []string{node.Name}, ClockOffset: offset}))
+		// A start compares the clocks at once.
+		require.NoError(t, errors.Join(node.Kill(), node.Start(), node.WaitReady(newContext(t))))
+		subject := "user" + offset.String()
+		earlier := c.revokeSubject(subject)
+		require.Equal(t, protocol.CodeTokenRevoked, c.getCode(node, earlier, "PUT /v1/docs/team%2Fa", nil), offset)
+		require.Equal(t, "ok", c.getCode(node, c.signToken(subject, "team/", auth.Write), "PUT /v1/docs/team%2Fa", nil), offset)
+		require.NoError(t, c.RemoveFault(t.Context(), "clock"))
+	}
 }
 
 func TestRevocationRequestIsChecked(t *testing.T) {

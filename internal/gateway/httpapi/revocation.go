@@ -40,7 +40,7 @@ func (h *Handler) ServeRevocations(w http.ResponseWriter, r *http.Request) {
 		if failure = cmp.Or(CheckRequestHead(r), failure); failure != nil {
 			return failure
 		}
-		grant, failure := c.config.Verifier.AuthorizePrefix(auth.GetBearerToken(r), *body.Prefix, auth.Admin)
+		grant, failure := c.config.Verifier.AuthorizeRevocation(auth.GetBearerToken(r), *body.Prefix)
 		if failure != nil {
 			return failure
 		}

@@ -6,11 +6,10 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
-	"github.com/bivane/fabric/internal/security/auth"
 )
 
 func (c *connection) handleRevoke(id uint32, request *protocol.Request) {
-	grant, refusal := c.config.Verifier.AuthorizePrefix(request.Token, request.DocumentId, auth.Admin)
+	grant, refusal := c.config.Verifier.AuthorizeRevocation(request.Token, request.DocumentId)
 	subject := request.GetRevoke().Subject
 	if failure := cmp.Or(checkOperationFields(request), convert.ValidateRevocation(subject, request.DocumentId), refusal); failure != nil {
 		c.sendResponse(id, &protocol.Response{Error: failure})

@@ -19,26 +19,36 @@ const (
 	maxSkew     = 10 * time.Second
 	callTimeout = 2 * time.Second
 	sampleSize  = 4
+	// minMedianOffset exceeds the error that the asymmetry of a path gives a sample.
+	minMedianOffset = 200 * time.Millisecond
 )
 
 // MeasureOffset calls done with what the node must add to its wall time. That is 0 unless a majority of
 // the compared clocks, its own included, agree on another time. If no peer answers, or only one whose clock
 // disagrees, nothing is known, and done is not called.
 func MeasureOffset(env *host.Environment, links *link.Manager, done func(offset time.Duration)) {
-	peers := selectPeers(links)
+	MeasureOffsets(env, links, func(offset, _ time.Duration) { done(offset) })
+}
+
+// MeasureOffsets is MeasureOffset, and also gives the offset of the median clock. That corrects a skew below maxSkew too, but jitters.
+func MeasureOffsets(env *host.Environment, links *link.Manager, done func(offset, medianOffset time.Duration)) {
+	peers, sentAt := selectPeers(links), env.Clock.Now()
 	pendingCount := len(peers)
 	// A start is a peer's wall time when this node's monotonic clock was 0, so it outlasts a local step.
-	var starts []time.Time
+	// centredStarts assumes that each peer read its clock halfway through the call.
+	var starts, centredStarts []time.Time
 	for _, peer := range peers {
 		peer.Call(newReading(env), callTimeout, func(reply *wire.Message, err error) {
 			now := env.Clock.Now()
 			if err == nil {
 				starts = append(starts, time.UnixMilli(reply.GetWallTime().GetUnixMilliseconds()).Add(-now))
+				centredStarts = append(centredStarts, starts[len(starts)-1].Add((now-sentAt)/2))
 			}
 			pendingCount--
 			own := env.Clock.WallTime().Add(-now)
 			if pendingCount == 0 && (len(starts) >= 2 || len(starts) == 1 && starts[0].Sub(own).Abs() <= maxSkew) {
-				done(findMajorityOffset(own, starts))
+				offset := findMajorityOffset(own, starts)
+				done(offset, findMedianOffset(own, centredStarts, offset))
 			}
 		})
 	}
@@ -79,6 +89,15 @@ func selectPeers(links *link.Manager) (peers []*link.Peer) {
 		}
 	}
 	return peers
+}
+
+// findMedianOffset only refines agreedOffset, because without a majority the median may be a wrong clock.
+func findMedianOffset(own time.Time, others []time.Time, agreedOffset time.Duration) time.Duration {
+	all := slices.SortedFunc(slices.Values(append(others, own)), time.Time.Compare)
+	if offset := all[len(all)/2].Sub(own); offset.Abs() >= minMedianOffset && (offset-agreedOffset).Abs() <= maxSkew {
+		return offset
+	}
+	return agreedOffset
 }
 
 func findMajorityOffset(own time.Time, others []time.Time) time.Duration {

@@ -49,7 +49,7 @@ type Registry struct {
 	timer    *host.Timer
 	// countsByTenant sums to the entries of table.
 	countsByTenant map[uint32]int
-	// bootTime is the time by which tokens expire, at the start of env.Clock. It is zero until SetTime.
+	// bootTime is the time on which the sites agree, at the start of env.Clock. It is zero until SetTime.
 	bootTime time.Time
 	// Entries before the Unix time horizon have expired.
 	horizon int64
@@ -68,7 +68,7 @@ func NewRegistry(env *host.Environment, links *link.Manager, ring *overlay.Overl
 	return r
 }
 
-// SetTime takes the time by which tokens expire, and deletes the revocations that are older than maxTokenLifetime.
+// SetTime takes the time on which the sites agree, and deletes the revocations that are older than maxTokenLifetime.
 // The node's own clock must not decide that, because one that is ahead would let revoked tokens in again.
 func (r *Registry) SetTime(now time.Time, maxTokenLifetime time.Duration) {
 	r.bootTime = now.Add(-r.env.Clock.Now())

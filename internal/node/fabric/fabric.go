@@ -251,8 +251,8 @@ func (f *Fabric) hasMaxReplicas() bool {
 func (f *Fabric) Offload() *offload.Controller { return f.offload }
 
 // MeasureClockOffset compares the node's wall clock with those of its peers.
-func (f *Fabric) MeasureClockOffset(done func(offset time.Duration)) {
-	peerclock.MeasureOffset(f.env, f.links, done)
+func (f *Fabric) MeasureClockOffset(done func(offset, medianOffset time.Duration)) {
+	peerclock.MeasureOffsets(f.env, f.links, done)
 }
 
 // HasFullClockSample reports whether the node has the links for a complete MeasureClockOffset.

@@ -364,7 +364,7 @@ func TestOnlyNodesWithWrongClockMeasureOffset(t *testing.T) {
 	for _, node := range c.Nodes() {
 		var offsets []time.Duration
 		node.Do(func() {
-			getFabric(node).MeasureClockOffset(func(offset time.Duration) { offsets = append(offsets, offset) })
+			getFabric(node).MeasureClockOffset(func(offset, _ time.Duration) { offsets = append(offsets, offset) })
 		})
 		require.True(t, c.RunUntil(time.Minute, func() bool { return len(offsets) > 0 }))
 		require.Equal(t, -skews[node.Self.Site], offsets[0].Round(time.Second), node.Self.Name)

@@ -42,7 +42,9 @@ func TestRevocationRefusesEarlierTokensOfItsSubjectUnderItsPrefix(t *testing.T) 
 		require.Equal(t, expected, getRefusalCode(verifier.Authorize(token, "team-7/a", auth.Read)))
 	}
 	require.Empty(t, getRefusalCode(verifier.AuthorizeCluster(earlier)))
+	require.Empty(t, getRefusalCode(verifier.AuthorizeRevocation(earlier, "team-7")), "an operator can still revoke that tenant's admin")
 	verifier.AddRevocation("ann", "", now.Unix())
+	require.Equal(t, protocol.CodeTokenRevoked, getRefusalCode(verifier.AuthorizeRevocation(earlier, "team-7")))
 	require.Equal(t, protocol.CodeTokenRevoked, getRefusalCode(verifier.AuthorizeCluster(earlier)))
 }
 

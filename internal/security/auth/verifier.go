@@ -116,6 +116,16 @@ func (v *Verifier) AuthorizePrefix(token, prefix string, permission Permission) 
 	return v.authorizeScope(token, Scope{ID: prefix, IsPrefix: true}, permission)
 }
 
+// AuthorizeRevocation returns the grant of token if it includes Admin on prefix. It obeys only the revocations that cover the token's
+// whole prefix, so that a tenant's admin cannot keep an operator from revoking them.
+func (v *Verifier) AuthorizeRevocation(token, prefix string) (*Grant, *protocol.Error) {
+	grant, failure := v.verifyToken(token)
+	if failure != nil || grant.claims.Prefix == nil || !grant.Allows(prefix, Admin) {
+		return v.AuthorizePrefix(token, prefix, Admin)
+	}
+	return v.verifyInScope(token, Scope{ID: *grant.claims.Prefix})
+}
+
 // authorizeScope requires a token with a prefix that covers scope.ID.
 func (v *Verifier) authorizeScope(token string, scope Scope, permission Permission) (*Grant, *protocol.Error) {
 	prefix := scope.ID
