@@ -52,4 +52,4 @@ A snapshot erased the edits that it replaced, with their authors. A backup file 
 ## Tests
 
 Every third seed of the simulator has an archive that loses, repeats and delays uploads, and ends by comparing it with the acknowledged edits. It finds the planted bugs
-`snapshot-truncates-unarchived-edits` at seed 3 and `failed-upload-advances-the-mark` at seed 9.
+`snapshot-truncates-unarchived-edits` and `failed-upload-advances-the-mark` within 15 seeds.

@@ -25,9 +25,9 @@ Placement followed the editors to any site. Nothing could keep a document in one
 
 - Two paths built a new request for a creation and dropped its residency: the relay of a restore, and an HTTP append that runs as a job. Both created unlabelled documents, and the tests that search for the content found them.
 - A label's entry had the site as its key and the failure domain as its value. At seed 533 a node with a wrong failure domain replaced it, and creations were refused for good. The key now has both.
-- A new node has the cluster's ID a round trip before its version, and answered `upgrade_pending` meanwhile (seed 15). That answer is now retryable until the node has joined.
+- A new node has the cluster's ID a round trip before its version, and answered `upgrade_pending` meanwhile (seed 15). That answer is now retryable until the node has the cluster state. Having joined the overlay was not enough, because that times out (seed 1115262).
 - The bench wrote `labels` into each node's file, which earlier releases refuse, so it could not compare them. It now sets the variable.
 
 ## Tests
 
-Two of seven seeds of the simulator have labelled documents, and its monitor checks invariant I12. `test/cluster/residency_test.go` searches the data directories of real nodes for the content.
+Two of seven seeds of the simulator have labelled documents, and its monitor checks invariant I12. It finds the planted bug `reservation-omits-residency` at seed 1. `test/cluster/residency_test.go` searches the data directories of real nodes for the content.
