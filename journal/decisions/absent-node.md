@@ -48,3 +48,11 @@ Each clause has an ablation in `model/recovery/absent_voter.go`, with a countere
 The model's bound exempted a removed node that keeps running with a stale log. Rule 15 counts a removed voter as informed, so it needs the documented bound, in which that node counts.
 
 A configuration of release 0.3.0 may have been left by three voters without a record. Rule 14 therefore applies only to a configuration with a guard, which an owner adds after the finalization.
+
+In one run at scale 0.3 on four shared cores, 99.9% of the documents were then writable after 3.5 s. One took 7.7 s, so the bound of 7 s is not shown. Its cause was not confirmed: a document that was moving to the lost node
+would wait for the removal.
+
+## What keeps `power-loss-stored` above 7 s
+
+It took 9.65 s on 8 quiet cores, before the changes above. In a profile at scale 0.6, the home shards served after 1.3 s, and the rest of 7.2 s was CPU time for 30,000 documents that open at once.
+The profile is flat: recovery has 14% and the garbage collector 11%. The survey's fingerprints save nothing there, because every replica has a tail after a power failure. The next gain is in the cost of an open.

@@ -156,3 +156,32 @@ func TestHomeShardCommitsNothingWithTheAcknowledgementOfAnEndedBoot(t *testing.T
 	require.Greater(t, shard.Term(), term)
 	s.healAndVerify()
 }
+
+// Of the four former voters that know of the move, two have old disks. A survey that omits the third must reach the fourth.
+func TestFormerVotersOfAGuardedHomeShardFormNoSecondShard(t *testing.T) {
+	s := newScript(t)
+	former, next := s.listShardVoters(), s.getNodes("CDEFG")
+	rollBacks := []func(){s.copyDisk(former[0].Self.Site), s.copyDisk(former[1].Self.Site)}
+	healLagging := s.partitionSites(former[4].Self.Site, anySite)
+	s.startShardMove(former[0], next...)
+	s.runUntil(func() bool { return slices.Equal(s.listShardVoters(), next) })
+	s.runFor(time.Second)
+
+	healNext := s.cutOffHomeShard()
+	former[2].CutPower()
+	former[3].CutPower()
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	healLagging()
+	s.runFor(8 * time.Second)
+	require.True(t, isShardRecovering(former[0]))
+
+	former[3].Start()
+	s.runFor(8 * time.Second)
+	require.True(t, isShardRecovering(former[0]))
+
+	healNext()
+	s.runUntil(func() bool { return getFabric(former[0]).Engine().Catalog().FindState(scriptShardKey) == nil })
+	s.healAndVerify()
+}
