@@ -66,3 +66,11 @@ At the restarted node, elections and the surveys of the documents that were writ
 
 Typists had a p99 of 182 to 218 ms during the scenario, and about 70 ms afterwards. Admission starts 128 requests in each delay of the loop, so 15,000 opens a second imply a delay of 8 ms at each hop.
 A lower count would shorten that, and also the batches that the throughput needs.
+
+## An idle node
+
+`BenchmarkStoredRecovery` with 200,000 documents now takes 2 minutes instead of 11, because the feed leaves no debt. In two runs on four busy cores, a restart took 0.8 and 1.3 s, and raised a typist's p99 by 0.5 and 7 ms.
+The three nodes then used 2.4 and 4.1 s more CPU time than when idle. A profile showed mostly the wake-ups of small frames, and no sweep.
+
+A status raised that p99 by 20 ms. The census then assessed each member once instead of four times, and decoded into one reused state. That cut its CPU time from 20 to 15 µs a document, and the rise to 14 ms,
+on a busier machine. The goal is 10 ms. Counting ordinary closed replicas by placement would need no decoding, but the boots of their allocations are only in the states.

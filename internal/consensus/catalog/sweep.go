@@ -34,6 +34,8 @@ type Sweep struct {
 	catalog     *Catalog
 	handler     SweepHandler
 	concurrency int
+	// borrowed is nil unless BorrowStates has been called.
+	borrowed *stateBlock
 
 	startTimer, stepTimer *host.Timer
 	// source is nil between passes. status is what it has last returned.
@@ -55,6 +57,29 @@ func (c *Catalog) NewSweep(concurrency int, handler SweepHandler) *Sweep {
 // Select lets the pass skip each replica that is outside selection when the pass reaches it. The handler calls it in StartPass.
 func (s *Sweep) Select(selection Selection) {
 	s.source = &selectionSource{Selection: selection, catalog: s.catalog}
+}
+
+// BorrowStates makes the sweep decode closed replicas into one reused state, which saves most of its garbage. The handler
+// then neither changes a state nor keeps any part of it but its nodes.
+func (s *Sweep) BorrowStates() { s.borrowed = &stateBlock{} }
+
+// findState is Catalog.FindState for a visit.
+func (s *Sweep) findState(key string) *wire.ReplicaState {
+	c := s.catalog
+	if s.borrowed == nil {
+		return c.FindState(key)
+	}
+	found := c.entries.findEntry(key)
+	if found == nil {
+		return nil
+	}
+	if found.state != nil {
+		return found.state
+	}
+	*s.borrowed = stateBlock{}
+	state := c.nodes.decodeInto(s.borrowed, found.data[found.keyLength:])
+	c.applyMark(found, state)
+	return state
 }
 
 // SetSource is Select for a pass whose keys and order are those of source.
@@ -116,7 +141,7 @@ func (s *Sweep) visitSlice() {
 	keys, s.status = s.source.TakeKeys(sweepSliceSize)
 	s.activeCount++
 	for _, key := range keys {
-		if state := s.catalog.FindState(key); state != nil {
+		if state := s.findState(key); state != nil {
 			s.activeCount++
 			s.handler.VisitReplica(key, state, s.endVisit)
 		}

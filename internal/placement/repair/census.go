@@ -108,19 +108,25 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	r := c.repairer
 	configuration := state.Record.Configuration
 	voters := location.RankMembers(state.Record)
+	var healthBuffer [8]memberHealth
+	healths := healthBuffer[:0]
+	for _, member := range configuration.Members {
+		healths = append(healths, r.assessMember(key, member))
+	}
+	getHealth := func(member *wire.Member) memberHealth { return healths[slices.Index(configuration.Members, member)] }
 	isServing := func(member *wire.Member, minimum memberHealth) bool {
 		if member.ReplicaId == state.ReplicaId {
 			return !r.Engine.Catalog().IsRecovering(state)
 		}
-		return r.assessMember(key, member) >= minimum && !r.Links.GetPeer(member.Node).IsRecovering()
+		return getHealth(member) >= minimum && !r.Links.GetPeer(member.Node).IsRecovering()
 	}
 	isFirst := func(minimum memberHealth) bool {
-		index := slices.IndexFunc(voters, func(member *wire.Member) bool { return r.assessMember(key, member) >= minimum })
+		index := slices.IndexFunc(voters, func(member *wire.Member) bool { return getHealth(member) >= minimum })
 		return index >= 0 && voters[index].ReplicaId == state.ReplicaId
 	}
 	worst := memberHealthy
 	for _, member := range voters {
-		health := r.assessMember(key, member)
+		health := getHealth(member)
 		worst = min(worst, health)
 		if name := member.Node.Name; health > memberDiskStalled && member.ReplicaId != state.ReplicaId && !c.census.CoVoters[name].IsServing {
 			c.census.CoVoters[name] = CoVoter{Peer: r.Links.GetPeer(member.Node), IsServing: isServing(member, memberHealthy)}

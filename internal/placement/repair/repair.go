@@ -99,6 +99,7 @@ func New(dependencies Dependencies) *Repairer {
 	r.drain.sweep = r.Engine.Catalog().NewSweep(maxRepairCount, &r.drain)
 	r.census = censusSweep{repairer: r}
 	r.census.sweep = r.Engine.Catalog().NewSweep(1, &r.census)
+	r.census.sweep.BorrowStates()
 	r.shards = shardKeeper{repairer: r}
 	r.shards.timer = r.Env.Clock.NewTimer(r.shards.reviewShards)
 	r.obsolete = obsoleteSweep{repairer: r}
