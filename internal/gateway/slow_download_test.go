@@ -108,7 +108,7 @@ func (f *rangeFixture) startDownloads(count int) (responses []*http.Response) {
 }
 
 func TestStalledDownloadsDoNotExcludeAnother(t *testing.T) {
-	for name, snapshotBytes := range map[string]int{"shared encoding": 7<<20 + 1, "streamed": 24<<20 + 1} {
+	for name, snapshotBytes := range map[string]int{"shared encoding": 7<<20 + 1, "streamed": 24<<20 + 1, "a third of the budget": stalledBytes} {
 		t.Run(name, func(t *testing.T) {
 			f := startRangeFixture(t, snapshotBytes)
 			responses := f.startDownloads(10)

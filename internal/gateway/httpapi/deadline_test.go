@@ -57,3 +57,48 @@ func TestEachAttemptOfASlowSnapshotIsAnsweredWithinTheRequestTimeout(t *testing.
 		}
 	})
 }
+
+// slowYjs takes duration for all steps of an update or a compaction together.
+type slowYjs struct {
+	httpapi.Yjs
+	duration time.Duration
+}
+
+func (s slowYjs) StoreUpdate(context.Context, httpapi.Target, []byte) (uint64, *protocol.Error) {
+	time.Sleep(s.duration)
+	return 1, nil
+}
+
+func (s slowYjs) CompactDocument(context.Context, httpapi.Target) (httpapi.Compaction, *protocol.Error) {
+	time.Sleep(s.duration)
+	return httpapi.Compaction{Seq: 1}, nil
+}
+
+// slowPages answers each request with an empty page at seq 1 after delay.
+type slowPages slowOwner
+
+func (s slowPages) Submit(_ string, _ *wire.Request, reply func(*wire.Response)) {
+	time.AfterFunc(s.delay, func() { reply(&wire.Response{Page: &wire.Page{Seq: 1}}) })
+}
+
+func TestEachAttemptOfASlowYjsRequestIsAnsweredWithinTheRequestTimeout(t *testing.T) {
+	// One request to the owner fits the deadline, but not two.
+	const ownerDelay, workDuration = 2600 * time.Millisecond, 20 * time.Second
+	for method, body := range map[string]string{http.MethodPost: "", http.MethodPatch: strings.Repeat("x", 2<<20)} {
+		synctest.Test(t, func(t *testing.T) {
+			handler := httpapi.New(httpapi.Config{
+				Service: slowPages{delay: ownerDelay}, Yjs: slowYjs{duration: workDuration},
+				Gate: capacitytest.NewLoop().Gate, CountError: func(*protocol.Error) {},
+			})
+			firstStartedAt := time.Now()
+			for status := 0; status != http.StatusOK; {
+				response, startedAt := httptest.NewRecorder(), time.Now()
+				handler.ServeYjsDocument(response, httptest.NewRequest(method, "/yjs/notes", strings.NewReader(body)), "notes")
+				status = response.Code
+				require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, status, method)
+				require.Less(t, time.Since(startedAt), service.RequestTimeout, method)
+				require.LessOrEqual(t, time.Since(firstStartedAt), workDuration+ownerDelay, "a repetition of %s has started the work again", method)
+			}
+		})
+	}
+}

@@ -272,3 +272,24 @@ func TestSnapshotWithoutAFinalAnswerMayApplyLater(t *testing.T) {
 	r["final"].Snapshot.Digest = "r"
 	require.Empty(t, r.verifyEvents().Violations)
 }
+
+func TestOnlyAStoredYjsSnapshotMustBeKept(t *testing.T) {
+	snapshot, second := &h.Edit{Seq: 1, Digest: "s"}, h.Edit{Seq: 2, ClientID: "gateway", ClientSeq: 2, Digest: "v"}
+	for name, test := range map[string]struct {
+		kind     h.Kind
+		response h.Response
+		isStored bool
+	}{
+		"gateway's merge":  {h.Read, h.Response{Seq: 1, Snapshot: snapshot}, false},
+		"page with edits":  {h.Read, h.Response{Seq: 2, Snapshot: snapshot, Edits: []h.Edit{second}}, true},
+		"compaction":       {h.Compact, h.Response{Seq: 1, Compacted: true}, true},
+		"empty compaction": {h.Compact, h.Response{Seq: 1}, false},
+	} {
+		r := buildValidRecord()
+		earlier := *r["yjs page"]
+		earlier.Kind, earlier.Response, earlier.Start, earlier.End = test.kind, test.response, r["replacement"].Start, r["replacement"].End
+		r["earlier"] = &earlier
+		isReported := slices.ContainsFunc(r.verifyEvents().Violations, func(v Violation) bool { return v.Rule == "API snapshot_is_kept" })
+		require.Equal(t, test.isStored, isReported, name)
+	}
+}

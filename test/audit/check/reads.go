@@ -65,7 +65,9 @@ func (d *document) checkSnapshots() {
 	for _, event := range d.events {
 		if event.Kind == history.Snapshot && event.Error == nil {
 			snapshotSeqs.addValue(event.End, event.SnapshotSeq)
-		} else if event.Snapshot != nil {
+		} else if event.Compacted {
+			snapshotSeqs.addValue(event.End, event.Seq)
+		} else if event.Snapshot != nil && !d.mayBeGatewayMerge(event) {
 			snapshotSeqs.addValue(event.End, event.Snapshot.Seq)
 		}
 	}
@@ -77,6 +79,12 @@ func (d *document) checkSnapshots() {
 				"a snapshot at seq %d was stored before the request", storedSeq)
 		}
 	}
+}
+
+// mayBeGatewayMerge reports whether the page of event is only a snapshot of a whole Yjs document. A gateway
+// sends such a page in place of deleted content, before it has stored the snapshot.
+func (d *document) mayBeGatewayMerge(event *history.Event) bool {
+	return history.IsYjsDocument(d.id) && len(event.Edits) == 0 && event.Snapshot.Seq >= event.Seq
 }
 
 func (d *document) checkSnapshotContent(event *history.Event) {

@@ -130,6 +130,7 @@ type Request struct {
 type Response struct {
 	Error      *Error    `json:"error,omitzero"`
 	Created    bool      `json:"created,omitzero"`
+	Compacted  bool      `json:"compacted,omitzero"`
 	Seq        uint64    `json:"seq,omitzero"`
 	Epoch      uint64    `json:"epoch,omitzero"`
 	Owner      string    `json:"owner,omitzero"`
