@@ -182,6 +182,19 @@ func TestOneTurnIsOneWriteAndBlockedLoopWithholdsPongs(t *testing.T) {
 	require.Len(t, s.unread, 5, "Busy, Opened, the route token, the result and the page share its frame")
 }
 
+func TestClientThatUsesTheShortKeepaliveGetsHeartbeats(t *testing.T) {
+	t.Parallel()
+	s := startGateway(t, gateway.Config{}).dialSocket()
+	s.sendMessages(`ping {nonce: 1}`)
+	keepaliveMs := s.readMessage().GetPong().GetKeepaliveMs()
+	time.Sleep(time.Duration(keepaliveMs) * time.Millisecond)
+	s.sendMessages(`ping {nonce: 2}`)
+	require.EqualValues(t, 2, s.readMessage().GetPong().GetNonce())
+	heartbeat := s.readMessage().GetPong()
+	require.EqualValues(t, 1<<31-1, heartbeat.GetNonce())
+	require.Equal(t, keepaliveMs, heartbeat.GetKeepaliveMs())
+}
+
 func TestExpiredTokenEndsOpenSession(t *testing.T) {
 	t.Parallel()
 	issuer := authtest.NewIssuer(t)
