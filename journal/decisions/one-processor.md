@@ -74,6 +74,21 @@ A typical node's profile is flat after these changes:
 An edit and its deliveries need five wake-ups and about ten writes, each of which takes 25 µs here with cold caches. Without the first four rows, the edit would still take over 800 µs.
 The owner's own sync is the largest single item left, at about 5%. It needs a second completion path through the store and the emulation.
 
+## A busy node
+
+`busy-region` has no valid figures. Its 8-core form did not finish opening its sessions with either build, probably because a limit of 20,000 open files allows a node 10,435 WebSockets.
+A third of that load ran on four cores of a busy machine, one run after another:
+
+| nodes | µs an edit | p99 above the path, ms | moves |
+|---|---|---|---|
+| Before these changes | 1,098, 1,030, 1,070 | 19, 19, 48 | 104, 100, 103 |
+| After them, and after unrelated ones | 1,127, 1,140 | 29, 29 | 208, 264 |
+| The same, with all processors above 25% of a core | 1,145 | 30 | 182 |
+| The same, without the scaler and with `GOGC=200` | 1,117 | 31 | 210 |
+
+So such a node has gained nothing. The additional moves remain without the scaler and the heap's pacer, and their cause is unknown. While the clients
+dialled their standbys, TLS handshakes were 27% of the busiest node's profile.
+
 ## Requests
 
 Each request was timed on three local nodes with data in memory, on documents of 100 edits, 200,000 edits, 32 MB, and Yjs states of 20 and 280 KB.
