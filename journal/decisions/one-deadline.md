@@ -33,3 +33,13 @@ That deleted the compaction's shared deadline with its three ways of being disab
 **Costs.** A plain HTTP client must now repeat a write that takes over 5 s, and sends its body again each time. Behind round robin, each node that an attempt reaches
 runs the write until one returns a result. A plain client that compacts a large document while it is edited needs `min_seq`. A read that fails after its first byte ends in an
 incomplete body instead of an error code. An attempt of a `PATCH` could always take effect after the refusal of a later one, and now can do so for as long as its job runs.
+
+## Later findings
+
+A model acting as an independent tester limited each node to 8 Mbit/s. One append of 4 MiB without `client_id` was then stored at least 11 times, and never got an error other than `in_progress` or `overloaded`.
+Its step timed out while the edit was still being replicated, and the repetition silently started a new job. A repetition now gets that retryable failure (`TestRepetitionGetsTheRetryableFailureOfASlowAppend`).
+A step still allows for only 2 MiB/s, so a snapshot of 10 MiB timed out in every attempt on those links. Its deadline would have to follow the progress of the replication.
+
+Under overload, the audit reported 3 of 265,605 requests as late. All were successful reads of 5.3 to 6.2 s, and the log of one shows 4.2 s before its transfer began. The audit had no time of the first byte,
+so it is unknown whether theirs were in time. It now records that time, and bounds it for reads. For other requests it still bounds the result.
+A run of 309,411 events with that check, on four cores that a test suite also used, had one late answer: the refusal of a native append after 5.03 s, which includes the audit's dial. Its cause was not traced.

@@ -54,11 +54,20 @@ func findResolutionTime(attempts []*history.Event) time.Duration {
 	return refusedAt
 }
 
+// getResponseDelay ends at the first byte of a read, whose transfer may take any time, and at the result of any other request.
+func getResponseDelay(event *history.Event) time.Duration {
+	if event.FirstByteAt > 0 && (event.Kind == history.Read || event.Kind == history.ReadVersion) {
+		return event.FirstByteAt - event.Start
+	}
+	return event.End - event.Start
+}
+
 func (d *document) checkErrors() {
 	for _, event := range d.events {
 		if event.Subscriber == "" {
-			d.expectTrue(event.End-event.Start <= d.timeouts.Response || d.wasNodeSilent(event), "API no_hang", event,
-				"the request took %v at a node that answered other requests", event.End-event.Start)
+			delay := getResponseDelay(event)
+			d.expectTrue(delay <= d.timeouts.Response || d.wasNodeSilent(event), "API no_hang", event,
+				"the request took %v at a node that answered other requests", delay)
 		}
 		refusal := event.Error
 		if refusal == nil || refusal.Code == history.NoResponse || event.Kind == history.Closed && history.IsTokenEnd(refusal.Code) {

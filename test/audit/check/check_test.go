@@ -205,6 +205,8 @@ var plantedViolations = map[string]func(record){
 	"API limit: exceeded":                  func(r record) { r["read"].Limit = new(uint32(1)) },
 	"API more: inexact":                    func(r record) { r["read"].More = true },
 	"API no_hang: slow":                    func(r record) { r["read"].End += 5 * time.Second },
+	"API no_hang: late first byte":         func(r record) { r["read"].End += 6 * time.Second; r["read"].FirstByteAt = r["read"].End },
+	"API no_hang: slow append":             func(r record) { r["gap"].FirstByteAt = r["gap"].End; r["gap"].End += 6 * time.Second },
 	"API documented_error: status":         func(r record) { r["gap"].Error.Status = 400 },
 	"API documented_error: no retry hint":  func(r record) { r["read"].Error = &h.Error{Code: "unavailable", Status: 503, Retryable: true} },
 	"API known_seq: older page":            func(r record) { r["continued"].KnownSeq = 3 },
@@ -263,6 +265,13 @@ func TestSlowRequestAtASilentNodeIsNoHang(t *testing.T) {
 	r := buildValidRecord()
 	r["read"].End += 8 * time.Second
 	r["silence"] = &h.Event{Kind: h.Silence, Node: "a-1", Start: time.Second, End: 2 * time.Second}
+	require.Empty(t, r.verifyEvents().Violations)
+}
+
+func TestSlowReadWithAnEarlyFirstByteIsNoHang(t *testing.T) {
+	r := buildValidRecord()
+	r["read"].FirstByteAt = r["read"].End
+	r["read"].End += 8 * time.Second
 	require.Empty(t, r.verifyEvents().Violations)
 }
 

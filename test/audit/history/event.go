@@ -128,6 +128,9 @@ type Request struct {
 
 // Response is what a client received. Its JSON names are those of the HTTP API.
 type Response struct {
+	// FirstByteAt is when the HTTP status or the first InProgress arrived, or 0.
+	FirstByteAt time.Duration `json:"first_byte_at,omitzero"`
+
 	Error      *Error    `json:"error,omitzero"`
 	Created    bool      `json:"created,omitzero"`
 	Compacted  bool      `json:"compacted,omitzero"`

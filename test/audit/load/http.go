@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/test/audit/history"
@@ -66,6 +68,14 @@ func encodeQuery(request operation) string {
 }
 
 func (w *workload) sendHTTPRequest(ctx context.Context, node Node, request operation) history.Response {
+	var firstByteAt atomic.Int64
+	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { firstByteAt.Store(int64(w.recorder.GetTime())) }}
+	response := w.fetchResponse(httptrace.WithClientTrace(ctx, trace), node, request)
+	response.FirstByteAt = time.Duration(firstByteAt.Load())
+	return response
+}
+
+func (w *workload) fetchResponse(ctx context.Context, node Node, request operation) history.Response {
 	endpoint := endpoints[request.kind]
 	path := fmt.Sprintf(endpoint.pathFormat, url.PathEscape(request.CopyPrefix+request.Document))
 	reply, body, err := w.fetchURL(ctx, endpoint.method, node.ClientURL+path+"?"+encodeQuery(request), w.selectToken(request), request.body)

@@ -1,8 +1,10 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,7 +36,9 @@ func decodeFrame(data []byte) []*protocol.ServerMessage {
 
 // sendNativeRequest makes one request, or one Append of consecutive edits, on a connection of its own. It returns
 // the acks of the first edits, and the response to the next request if there is one.
-func (w *workload) sendNativeRequest(ctx context.Context, node Node, requests ...operation) ([]history.Response, history.Response) {
+func (w *workload) sendNativeRequest(ctx context.Context, node Node, requests ...operation) (_ []history.Response, response history.Response) {
+	var firstByteAt time.Duration
+	defer func() { response.FirstByteAt = firstByteAt }()
 	connection, err := dialNative(node)
 	if err != nil {
 		return nil, newFailure(err)
@@ -51,6 +55,8 @@ func (w *workload) sendNativeRequest(ctx context.Context, node Node, requests ..
 			}
 			for _, message := range decodeFrame(frame) {
 				switch body := message.Body.(type) {
+				case *protocol.ServerMessage_InProgress:
+					firstByteAt = cmp.Or(firstByteAt, w.recorder.GetTime())
 				case *protocol.ServerMessage_GoAway:
 					return nil, convertError(body.GoAway)
 				case *protocol.ServerMessage_Closed:
