@@ -49,8 +49,8 @@ The model's bound exempted a removed node that keeps running with a stale log. R
 
 A configuration of release 0.3.0 may have been left by three voters without a record. Rule 14 therefore applies only to a configuration with a guard, which an owner adds after the finalization.
 
-In one run at scale 0.3 on four shared cores, 99.9% of the documents were then writable after 3.5 s. One took 7.7 s, so the bound of 7 s is not shown. Its cause was not confirmed: a document that was moving to the lost node
-would wait for the removal.
+In one run each at scales 0.3 and 0.5 on four shared cores, 99.9% of the documents were then writable after 3.5 and 4.4 s. The slowest took 7.7 and 8.5 s, which misses the bound of 7 s. The cause is not confirmed: a document
+that was moving to the lost node would wait for the removal.
 
 ## What keeps `power-loss-stored` above 7 s
 

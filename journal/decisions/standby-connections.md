@@ -66,4 +66,7 @@ for listeners, and 46 and 79 s for y-websocket. The neighbour used 1.9 of its 2 
 `faults/listener-failover` showed the fourth cause. On four shared cores, 25 s after the opens, 361 of 1,008 clients took over their standby, and the others needed a handshake. With that change alone, 1,005 did.
 The first guess had been the pace of the warnings, but the last two changes showed no gain without the fourth. The first three have tests, but no measurement of their own.
 
+In one run each on those cores, the p99 fell from 774 to 263 ms for typists, from 1,263 to 519 for listeners, and from 1,327 to 337 for y-websocket. A quiet host has not confirmed this. Without the crash, but with 1% loss and
+doubled jitter, the 1,006 clients had no false failover in 50 s.
+
 TLS resumption was not built. It saves only the signature, and the key exchange, which is 7% of the 17%, remains. The clients also have no ticket from the site that they fail over to.
