@@ -59,6 +59,8 @@ A read now uses the cache if that has or is loading its start.
 | Before | 2 (92 and 192 failovers) | 1 | 394 to 5,305 |
 | After | 0, and none in seeds 9 to 16 | 0 | 157 to 1,368 |
 
+Seeds 25 and 26 of `downloads` still let an event wait for over 5 s, which was not traced. The test of seeds 15 to 30 expects that, and allows no other broken bound.
+
 Seeds 1 to 54 of all loads, 10 s each, then had no false failover and no late answer. Eight missed the goodput, two the later latency, and one had a single false repair.
 
 ## What limits the goodput of a storm

@@ -39,6 +39,7 @@ incomplete body instead of an error code. An attempt of a `PATCH` could always t
 A model acting as an independent tester limited each node to 8 Mbit/s. One append of 4 MiB without `client_id` was then stored at least 11 times, and never got an error other than `in_progress` or `overloaded`.
 Its step timed out while the edit was still being replicated, and the repetition silently started a new job. A repetition now gets that retryable failure (`TestRepetitionGetsTheRetryableFailureOfASlowAppend`).
 A step still allows for only 2 MiB/s, so a snapshot of 10 MiB timed out in every attempt on those links. Its deadline would have to follow the progress of the replication.
+`TestLargeWriteSucceedsOnAVerySlowLink` is expected to fail. A backup's read on the admin port has no interim response, so it is silent while its page is in transit. That has no test.
 
 Under overload, the audit reported 3 of 265,605 requests as late. All were successful reads of 5.3 to 6.2 s, and the log of one shows 4.2 s before its transfer began. The audit had no time of the first byte,
 so it is unknown whether theirs were in time. It now records that time, and bounds it for reads. For other requests it still bounds the result.

@@ -205,6 +205,18 @@ func TestLargeWriteOnASlowLinkFinishesAfterTheDeadline(t *testing.T) {
 	require.Nil(t, getResponse().Error)
 }
 
+func TestLargeWriteSucceedsOnAVerySlowLink(t *testing.T) {
+	s := newScript(t, func(config *clusterConfig) { config.world.BytesPerSecond = 1 << 19 })
+	getResponse := s.startLargeWrite("X")
+	require.True(t, s.RunUntil(2*time.Minute, func() bool { return getResponse() != nil }))
+	var symptom error
+	if failure := getResponse().Error; failure != nil {
+		require.True(t, failure.IsRetryable(), failure)
+		symptom = fmt.Errorf("a snapshot of 8 MiB has failed at 512 KiB/s: %s", failure.Message)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
 func TestSlowReadThatAcceptsAnInterimResponseIsRefusedWithoutProgress(t *testing.T) {
 	s := newScriptWithSlowTransfer(t)
 	var first *wire.Response

@@ -91,10 +91,15 @@ func expectBrokenBounds(t *testing.T, config OverloadConfig, firstSeed uint64, k
 func TestDownloadsFromAVerySlowNodeCauseNoFailover(t *testing.T) {
 	t.Parallel()
 	config := OverloadConfig{Load: "downloads", Duration: 10 * time.Second, CPUSlowdown: 40}
-	for _, seed := range []uint64{15, 16} {
+	var symptom error
+	for seed := uint64(15); seed < 15+maxOverloadSeedCount; seed++ {
 		_, bounds := runOverloadSeed(t, config, seed)
-		require.Empty(t, bounds, "seed %d", seed)
+		require.Subset(t, []string{"long queue"}, bounds, "seed %d", seed)
+		if len(bounds) > 0 {
+			symptom = fmt.Errorf("seed %d: an event waits for over 5 s", seed)
+		}
 	}
+	knownbug.ExpectFailure(t, symptom)
 }
 
 func TestCreationsKeepTheirGoodputAtAVerySlowNode(t *testing.T) {
