@@ -72,12 +72,21 @@ That cluster still took 20 s. Each of its nodes shares a home shard with most ot
 
 ### At full size
 
-One run each, before the last two changes, on a machine whose host withheld a fifth to a quarter of the CPU time:
+These are single runs. In the first column the host withheld a fifth to a quarter of the CPU time, so the two columns do not show the gain of the changes between them.
 
-| nodes | result |
-|---|---|
-| 2,464 on 32 cores | 1,580 had started after 210 s. The launcher paced its starts at a run queue of two for each core, which the upkeep alone reached. It now allows 16 |
-| 909 on 28 cores | They formed in 74 s, and had not recovered 15 s after the return. The outage alone used 23 cores, and the idle cluster 8 |
+| nodes | before the rare probes, with starts paced at a run queue of 2 for each core | with the rare probes, and a run queue of 16 |
+|---|---|---|
+| 2,464 on 32 cores | 1,580 had started after 210 s, for 2.7 s of CPU time each. The upkeep alone filled the run queue | 1,837 after 75 s, at a steady 21 to 25 a second, for about 1.05 s each. `fork` then failed with `EAGAIN`, at a limit of the machine that was not identified |
+| 909 on 28 cores | They formed in 74 s, and had not recovered 15 s after the return | They formed in 52 s, and recovered in 20.5 s with no false failover |
+
+That recovery is slower than the 15 s above, which had 3 false failovers. The cause is not known. Boots are now signed, which costs each node 170 µs for each of 300 restarts, or 46 s of CPU time.
+The slower floods of boots and background redials may also leave a returned node suspected for longer, although they helped with 132 nodes. Compare those first.
+
+The CPU stands in the way: the idle cluster uses 8 cores, the outage alone 23, and the return all 28 for 20 s. In the smaller clusters, the outage's load was refused redials of watched peers (11 to 13 a second for each node),
+the isolation checks of first suspicions, and the witnesses' calls. The return's was handshakes (22%), `sysmon` (12%), busy notices (5%) and signatures (4%).
+
+Two faults showed on the way. An overloaded node took its own stalls for a slow uplink once its queue had drained, so the margin of its health checks now includes the lateness of its timers.
+A node asked only nearby sites for the sites that it lacked. Asking a distant one too completed all maps of 105 sites within 6 s in eight seeds, where one had gaps after 15 s.
 
 ### Tried or considered
 

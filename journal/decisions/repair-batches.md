@@ -82,4 +82,4 @@ The store takes half of the time. This profile has 43,000 repairs on a busy mach
 
 A typist's p99 did not change, although no event of a batch should take a millisecond. On one processor the collector, flushes and compactions share the core with the event loop, which is the likely cause, and was not traced again.
 
-The voter that is next in rank owns each document that a client opens after the failure, and repairs it as a loaded one. `destroy-stored` opens all of them with its polls, so one node still drives most repairs there.
+The voter that is next in rank owns each document that a client opens after the failure, and repairs it as a loaded one. `destroy-stored` opens all of them with its polls, so its repairs are ordinary ones, and were not spread. They ended after 39 s in one run.
