@@ -66,7 +66,26 @@ These are medians over the hosts. A host's replicas are often on another host, s
 Seven acks came 5 ms sooner than their distance allows, which the bench reports as `single_domain_ack`. All were on one host, whose 95 concurrent probes had measured 5.8 ms to the others instead of about 1 ms, and the
 emulation subtracts that. It now probes two hosts at a time. In the final check, about 40 y-websocket clients did not receive the last write within 10 s.
 
-## Before that run
+## The busiest region after the fixes
+
+The 18 sites around Mexico City ran once before the full size (1ae5e2fa, 12 hosts, 6% steal) and once after the fixes of its causes (87e7d95b, 14 hosts, 13% steal). Each had 2.5 million documents and 18,800 edits a second.
+Querétaro had two nodes in the first and six in the second, so the failover gains are not the code's alone.
+
+| | before | after |
+|---|---|---|
+| Ack p50, p99 and p99.9, ms | 33, 650 and 4,416 | 28, 544 and 2,824 |
+| Failover p99 after Mexico City's crash: typists, listeners and y-websocket, s | 8.2, 13 and 79 | 5.3, 13 and 14 |
+| Longest recovery; writes that missed P5 | 31 s; thousands | 12.4 s; 374 |
+| A restarted node's start; then until it was ready | 5 to 8 s; 18 to 31 s | 9 to 16 s; 25 to 115 s |
+| False failovers | 0 | 2,571 |
+| Moves | 11,608 | 31,569 |
+| Node CPU for an edit, µs | 1,525 | 1,365 |
+
+The start, the false failovers and the moves are worse, and are the next leads. Mexico City's hosts had 17 and 13% steal instead of 1 and 13%, and ran the handshakes of their own reconnecting clients, so it is not known whether the start itself has become slower.
+The false failovers that were printed all left Mexico City 10 to 20 s after the heal, while its nodes were still starting. 14,276 of the moves went from Guadalajara to Querétaro: clients now stay away from a site that is not ready,
+and chose the next nearest. Steady-state p99 was 90 to 400 ms, against 75 to 100 before; the hosts with 23 to 29% steal held Guadalajara and Querétaro. No y-websocket client missed the final write.
+
+## Before the full size
 
 | run | what it showed | change |
 |---|---|---|

@@ -57,7 +57,8 @@ func TestAdminPort(t *testing.T) {
 
 	t.Run("refuses malformed commands", func(t *testing.T) {
 		for body, expected := range map[string]string{
-			``:                               "not a valid JSON request",
+			``:                               "exactly one of",
+			`[]`:                             "not a valid JSON request",
 			`{"mode": "forced"}`:             "exactly one of",
 			`{"site": "a", "node": "b"}`:     "exactly one of",
 			`{"site": "a", "lost": true}`:    "unknown field",
