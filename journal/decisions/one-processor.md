@@ -85,8 +85,14 @@ A third of that load ran on four cores of a busy machine, one run after another:
 | After them, and after unrelated ones | 1,127, 1,140 | 29, 29 | 208, 264 |
 | The same, with all processors above 25% of a core | 1,145 | 30 | 182 |
 | The same, without the scaler and with `GOGC=200` | 1,117 | 31 | 210 |
+| Earlier: just before the scaler (82c91bca) | 1,089 | 21 | 136 |
+| With the first scaler (dcf338f6) | 816 | 24 | 159 |
+| With heartbeats too (4b53932a) | 753 | 22 | 113 |
+| With the first pacer too (653c5af5) | 939 | 40 | 386 |
+| The same with `GOGC=200` | 790 | 22 | 42 |
 
-So such a node has gained nothing. The additional moves remain without the scaler and the heap's pacer, and their cause is unknown. While the clients
+Each row's figures are single runs. Such a node gained 30% from the scaler and the heartbeats, and has lost that again. The first pacer cost half of it, and caused moves. The present one
+shows no such cost. The likely cause now is the scaler's rule for delays, which a busy machine triggers all the time; bounds of 25 ms instead of 3 and 10 are untried. The cause of the remaining moves is unknown. While the clients
 dialled their standbys, TLS handshakes were 27% of the busiest node's profile.
 
 ## Requests
