@@ -1,12 +1,14 @@
 package admission_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -167,4 +169,23 @@ func TestCPUStealLeavesAHeavyTenantTheSpareCapacity(t *testing.T) {
 			require.Less(t, countAbove(*typistLatencies, 20*time.Millisecond), len(*typistLatencies)/100, "a flood after the steal")
 		}
 	}
+}
+
+func TestOwnWorkLeavesAHeavyTenantTheSpareCapacity(t *testing.T) {
+	loop := newTestLoop()
+	loop.startTypist(typingTenant)
+	latencies := loop.startBackend(floodingTenant, 3*requestCost)
+	// With these 0.4 cores, the node needs about 0.75.
+	var catchUp func()
+	catchUp = func() {
+		loop.Post(admission.Control, func() { loop.now += 20 * time.Millisecond })
+		loop.clock.Schedule(50*time.Millisecond, catchUp)
+	}
+	catchUp()
+	loop.runFor(time.Minute, 0)
+	var symptom error
+	if count := countAbove(*latencies, admission.MaxDelay); count > 0 {
+		symptom = fmt.Errorf("%d of %d requests were refused or late", count, len(*latencies))
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
