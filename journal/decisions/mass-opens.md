@@ -74,3 +74,8 @@ The three nodes then used 2.4 and 4.1 s more CPU time than when idle. A profile 
 
 A status raised that p99 by 20 ms. The census then assessed each member once instead of four times, and decoded into one reused state. That cut its CPU time from 20 to 15 µs a document, and the rise to 14 ms,
 on a busier machine. The goal is 10 ms. Counting ordinary closed replicas by placement would need no decoding, but the boots of their allocations are only in the states.
+
+## A fleet
+
+One run of `stored-documents` at ffe18a9b on 32 quiet cores, with `--disk emulated`, had 36 nodes and 300,000 closed documents, and no violation. All 131,401 affected documents were writable 4.5 s after the heal, which is 29,000 a second.
+Typists whom the fault did not hit had a p99 of 28.1 ms, against 23 to 26 ms for all typists in each second before it. That of all typists was 190 to 260 ms during the writes after the heal, and up to 46 ms during repairs and returns.
