@@ -80,7 +80,7 @@ These are single runs. In the first column the host withheld a fifth to a quarte
 | 909 on 28 cores | They formed in 74 s, and had not recovered 15 s after the return | They formed in 52 s, and recovered in 20.5 s with no false failover |
 
 That recovery is slower than the 15 s above, which had 3 false failovers. The cause is not known. Boots are now signed, which costs each node 170 µs for each of 300 restarts, or 46 s of CPU time.
-The slower floods of boots and background redials may also leave a returned node suspected for longer, although they helped with 132 nodes. Compare those first.
+The slower floods of boots and background redials may also leave a returned node suspected for longer, although they helped with 132 nodes. With 105, two runs with them took 4.6 and 5.6 s, and two without 3.7 and 7.4 s, which decides nothing.
 
 The CPU stands in the way: the idle cluster uses 8 cores, the outage alone 23, and the return all 28 for 20 s. In the smaller clusters, the outage's load was refused redials of watched peers (11 to 13 a second for each node),
 the isolation checks of first suspicions, and the witnesses' calls. The return's was handshakes (22%), `sysmon` (12%), busy notices (5%) and signatures (4%).
