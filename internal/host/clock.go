@@ -7,9 +7,8 @@ const NextTurnDelay = time.Microsecond
 
 // Clock is a monotonic clock with timers. It moves only when the event loop sets it.
 type Clock struct {
-	now       time.Duration
-	wallStart time.Time
-	// agreedStart is zero until SetAgreedTime.
+	now         time.Duration
+	wallStart   time.Time
 	agreedStart time.Time
 	timers      timerHeap
 	sequence    uint64
@@ -17,7 +16,7 @@ type Clock struct {
 
 // NewClock returns a clock at time 0, which corresponds to wallStart.
 func NewClock(wallStart time.Time) *Clock {
-	return &Clock{wallStart: wallStart}
+	return &Clock{wallStart: wallStart, agreedStart: wallStart}
 }
 
 // Now returns the time since the node started.
@@ -29,14 +28,9 @@ func (c *Clock) WallTime() time.Time { return c.wallStart.Add(c.now) }
 // SetWallTime steps the calendar time and leaves Now and the timers unchanged.
 func (c *Clock) SetWallTime(wallTime time.Time) { c.wallStart = wallTime.Add(-c.now) }
 
-// AgreedTime returns the calendar time that other sites have confirmed, or WallTime if none has. A step of WallTime does not change it.
+// AgreedTime returns the calendar time that other sites have confirmed, or else that of the start. A step of WallTime does not change it.
 // Stored times that never decrease use it, because one time in the future would hold back all later ones.
-func (c *Clock) AgreedTime() time.Time {
-	if c.agreedStart.IsZero() {
-		return c.WallTime()
-	}
-	return c.agreedStart.Add(c.now)
-}
+func (c *Clock) AgreedTime() time.Time { return c.agreedStart.Add(c.now) }
 
 // SetAgreedTime steps AgreedTime.
 func (c *Clock) SetAgreedTime(agreedTime time.Time) { c.agreedStart = agreedTime.Add(-c.now) }

@@ -37,3 +37,11 @@ func TestTimersRunByDeadlineAndThenInSchedulingOrder(t *testing.T) {
 		scheduled = scheduled[dueCount:]
 	}
 }
+
+func TestStepOfWallTimeBeforeTheFirstAgreementLeavesAgreedTime(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	clock := host.NewClock(start)
+	clock.SetNow(time.Second)
+	clock.SetWallTime(start.Add(-time.Hour))
+	require.Equal(t, start.Add(time.Second), clock.AgreedTime())
+}

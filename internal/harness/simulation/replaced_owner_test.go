@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +13,7 @@ import (
 func TestSubscriberOfAnOwnerThatABatchHasReplacedIsTold(t *testing.T) {
 	var symptom error
 	if violation := RunSeed(3016370, nil).Violation; violation != nil {
-		symptom = fmt.Errorf("%v", violation)
+		symptom = violation
 		require.ErrorContains(t, symptom, "silent subscriber")
 	}
 	knownbug.ExpectFailure(t, symptom)
