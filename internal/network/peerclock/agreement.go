@@ -1,6 +1,7 @@
 package peerclock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -21,6 +22,8 @@ type Agreement struct {
 	isConfirmed   bool
 	// queriedPeers is nil after the first comparison.
 	queriedPeers map[*link.Peer]bool
+	// earlierStarts has, for each queried voter whose clock is behind, its time when this node's monotonic clock was 0.
+	earlierStarts []time.Time
 }
 
 // NewAgreement takes the node's HasFullSample.
@@ -38,13 +41,13 @@ func (a *Agreement) compareClocks() {
 	}
 	isFullSample := a.hasFullSample()
 	MeasureOffset(a.env, a.links, func(offset time.Duration) {
-		a.isConfirmed, a.queriedPeers = isFullSample, nil
+		a.isConfirmed, a.queriedPeers, a.earlierStarts = isFullSample, nil, nil
 		clock.SetAgreedTime(clock.WallTime().Add(offset))
 	})
 }
 
 // QueryVoter precedes the handling of a Raft message, so the answer arrives no later than the vote of peer. Until the first
-// comparison the node takes the earliest time of its voters, because a time that is too early holds back no later one.
+// comparison the node takes an earlier time on which two voters agree. One alone may have the wrong clock itself.
 func (a *Agreement) QueryVoter(peer *link.Peer) {
 	if a.queriedPeers == nil || a.queriedPeers[peer] {
 		return
@@ -55,7 +58,15 @@ func (a *Agreement) QueryVoter(peer *link.Peer) {
 		if err != nil {
 			delete(a.queriedPeers, peer)
 		} else if a.queriedPeers != nil && a.env.Clock.AgreedTime().Sub(peerTime) > maxSkew {
-			a.env.Clock.SetAgreedTime(peerTime)
+			a.addEarlierTime(peerTime)
 		}
 	})
+}
+
+func (a *Agreement) addEarlierTime(peerTime time.Time) {
+	start := peerTime.Add(-a.env.Clock.Now())
+	if slices.ContainsFunc(a.earlierStarts, func(other time.Time) bool { return other.Sub(start).Abs() <= maxSkew }) {
+		a.env.Clock.SetAgreedTime(peerTime)
+	}
+	a.earlierStarts = append(a.earlierStarts, start)
 }

@@ -624,11 +624,11 @@ func TestOwnerWithAFastClockGivesEditsTheTimeOfItsPeers(t *testing.T) {
 			c := newArchivingCluster(t, longRetention)
 			c.appendEdits(0, 1, "a")
 			for _, node := range c.getSiteNodes(0) {
+				node.SetClockOffset(24 * time.Hour)
 				if restarts {
 					node.Crash()
 					node.Start()
 				}
-				node.SetClockOffset(24 * time.Hour)
 			}
 			for seq := uint64(2); seq <= 20; seq++ {
 				c.appendEdits(0, seq, "b")
@@ -638,6 +638,26 @@ func TestOwnerWithAFastClockGivesEditsTheTimeOfItsPeers(t *testing.T) {
 			require.Len(t, c.readVersion(&wire.HistoryRead{AtTimeMs: c.getWallTimeMs()}), 20)
 		})
 	}
+}
+
+func TestRestartedOwnerIgnoresTheSlowClockOfOneVoter(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Second)
+	earlierMs := c.getWallTimeMs()
+	for _, node := range c.getSiteNodes(1) {
+		node.SetClockOffset(-time.Hour)
+	}
+	for _, node := range c.getSiteNodes(0) {
+		node.Crash()
+		node.Start()
+	}
+	c.RunFor(time.Second)
+	for _, node := range c.getSiteNodes(0) {
+		require.Greater(t, node.Environment().Clock.AgreedTime().UnixMilli(), earlierMs)
+	}
+	c.appendEdits(0, 2, "b")
+	require.Len(t, c.readVersion(&wire.HistoryRead{AtTimeMs: earlierMs}), 1)
 }
 
 func TestReadAtATimeWaitsForTheEditsThatHaveAnEarlierTime(t *testing.T) {
