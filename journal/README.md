@@ -279,6 +279,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [No `init` succeeded after the arbiter had lost its disk](bugs/init-after-arbiter-disk-loss.md)
 - [`init` could place the home shards on a part of the ring](bugs/init-on-partial-ring.md)
 - [Text inserted within a surrogate pair left the editor and the document different (open)](bugs/insertion-inside-pair-diverges-editor.md)
+- [An emulated isolation that began during a join never ended](bugs/isolation-during-join-never-ends.md)
 - [A y-websocket download that outlasted its token never ended](bugs/interrupted-yjs-download.md)
 - [Jitter drove a node's uplink to its lowest rate](bugs/jitter-throttles-uplink.md)
 - [A node was safe to stop while another voter still needed a state transfer](bugs/lagging-voter.md)

@@ -28,9 +28,6 @@ func (n *node) startAdminServer(context.Context) error {
 	protected.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	protected.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	protected.Handle("/", n.newFabricHandler())
-	for path, action := range n.platform.AdminActions {
-		protected.Handle("POST "+path, n.servePlatformAction(action))
-	}
 
 	// Probes need no token: load balancers have none, and the replies reveal only the node's health.
 	public := http.NewServeMux()
@@ -38,6 +35,9 @@ func (n *node) startAdminServer(context.Context) error {
 	public.HandleFunc("GET "+admin.PathReady, n.serveReadiness)
 	public.Handle("GET /metrics", n.requireToken(n.secrets.verifier.AuthorizeMonitoring, n.newMetricsHandler()))
 	public.Handle("/", n.requireToken(n.secrets.verifier.AuthorizeCluster, protected))
+	for path, action := range n.platform.AdminActions {
+		public.Handle("POST "+path, n.servePlatformAction(action))
+	}
 	console.Register(public)
 
 	policy, err := origin.NewPolicy(nil, n.secrets.verifier == nil)
@@ -103,8 +103,13 @@ func serveJSON(endpoint func(*http.Request) (any, error)) http.Handler {
 	})
 }
 
+// servePlatformAction ignores accessState, because an action may end the emulated isolation that causes its refusals.
 func (n *node) servePlatformAction(action func() error) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, refusal := n.secrets.verifier.AuthorizeCluster(auth.GetBearerToken(r)); refusal != nil {
+			problem.Write(w, refusal)
+			return
+		}
 		if err := action(); err != nil {
 			problem.Write(w, protocol.NewError(protocol.CodeInvalidRequest, "%v", err))
 			return

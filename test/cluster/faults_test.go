@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -126,4 +127,21 @@ func TestDeletionErasesContentFromEveryDisk(t *testing.T) {
 	retryRequest(t, http.MethodDelete, url, "", nil)
 	require.NoError(t, offline.Start())
 	waitUntil(t, func(t *assert.CollectT) { assert.Zero(t, countCopies()) })
+}
+
+// Otherwise an isolation that begins during a join never ends.
+func TestNodeWithoutClusterStateReloadsItsFaults(t *testing.T) {
+	t.Parallel()
+	cluster := launchertest.Start(t, launcher.Config{})
+	target := cluster.Nodes()[1]
+	// The cluster state arrives one round trip after the cluster ID.
+	require.NoError(t, cluster.AddFault(t.Context(), "delay", emulation.Fault{Nodes: []string{target.Name}, LinkDelay: 500 * time.Millisecond}))
+	require.NoError(t, errors.Join(target.Kill(), target.WipeDisk(), target.Start()))
+	require.Eventually(t, func() bool {
+		_, err := target.GetStatistics(t.Context())
+		return err != nil && strings.Contains(err.Error(), "has not joined")
+	}, time.Minute, 5*time.Millisecond)
+	require.NoError(t, cluster.AddFault(t.Context(), "isolation", emulation.Fault{Nodes: []string{target.Name}, Isolate: true}))
+	require.NoError(t, errors.Join(cluster.RemoveFault(t.Context(), "isolation"), cluster.RemoveFault(t.Context(), "delay")))
+	require.NoError(t, target.WaitReady(t.Context()))
 }

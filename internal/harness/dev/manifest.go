@@ -24,6 +24,7 @@ type ManifestNode struct {
 	Site          string   `json:"site"`
 	Name          string   `json:"name"`
 	FailureDomain string   `json:"failure_domain"`
+	Labels        []string `json:"labels"`
 	PID           int      `json:"pid"`
 	ClientURL     string   `json:"client_url"`
 	AdminURL      string   `json:"admin_url"`
@@ -38,7 +39,7 @@ func publishManifest(cluster *launcher.Cluster, demoURL, directory string, outpu
 			continue
 		}
 		manifest.Nodes = append(manifest.Nodes, ManifestNode{
-			Site: node.Site, Name: node.Name, FailureDomain: node.FailureDomain, PID: node.PID(),
+			Site: node.Site, Name: node.Name, FailureDomain: node.FailureDomain, Labels: node.GetLabels(), PID: node.PID(),
 			ClientURL: node.ClientURL, AdminURL: node.AdminURL, DataDirectory: node.DataDirectory, Argv: node.Argv(),
 		})
 	}

@@ -110,3 +110,12 @@ func (n *Node) ReadOwnershipEvents() ([]admin.OwnershipEvent, error) {
 	}
 	return events, err
 }
+
+// GetLabels returns the node's `labels`, which Config.RegionLabels selects.
+func (n *Node) GetLabels() []string {
+	c := &n.cluster.config
+	if region := c.Map.Sites[n.SiteIndex].Region; c.RegionLabels != NoLabels && region != "" {
+		return []string{region}
+	}
+	return nil
+}
