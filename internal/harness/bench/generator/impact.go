@@ -176,7 +176,7 @@ func (m *member) isUnaffected(start, end time.Duration) (hasOverlap bool) {
 
 func (d *document) handleFaultHeal(fault *trackedFault) {
 	state := &d.faultState
-	if state.wasHitBy(fault) && !state.isProbing && state.getLastHeal() != workload.Never {
+	if state.wasHitBy(fault) && !d.isDeleted && !state.isProbing && state.getLastHeal() != workload.Never {
 		state.isProbing = true
 		site, lastHeal := d.getUserSite(), state.getLastHeal()
 		d.generator.requests.startTask(func(ctx context.Context) { d.probeRecovery(ctx, site, lastHeal) })

@@ -26,3 +26,10 @@ func TestFailoverIsTheLongestWaitOfAnyClientDuringTheFault(t *testing.T) {
 	require.InDelta(t, 1000, byKind[result.TypistWait].Mean(), 1)
 	require.Zero(t, byKind[result.YWebsocketWait].Count())
 }
+
+func TestDeletedDocumentIsNotProbedAfterAHeal(t *testing.T) {
+	fault := &trackedFault{Injection: &faults.Injection{}}
+	d := &document{isDeleted: true, faultState: faultState{impacts: []impact{{fault: fault}}}}
+	d.handleFaultHeal(fault)
+	require.False(t, d.faultState.isProbing)
+}
