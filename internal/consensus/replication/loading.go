@@ -13,9 +13,10 @@ import (
 const (
 	unloadInterval = 2 * time.Second
 	// These keep a mass close from delaying the edits of other documents.
-	maxIdleChecksPerTurn = 2048
-	idleChecksPerUnload  = 48
-	unloadPause          = 3 * time.Millisecond
+	maxIdleChecksPerTurn   = 2048
+	idleChecksPerUnload    = 48
+	idleChecksPerHeartbeat = 8
+	unloadPause            = 3 * time.Millisecond
 	// ownerIdleTimeout applies to an owner that has served a request.
 	ownerIdleTimeout = 20 * time.Second
 	// releaseTimeout lets the notice of an open document carry the feed's progress, which follows a change within about 22 s.
@@ -62,6 +63,8 @@ func (e *Engine) unloadIdleReplicas() {
 			budget -= idleChecksPerUnload
 		} else if replica.releaseFollowers() {
 			budget -= idleChecksPerUnload
+		} else if replica.sendIdleHeartbeats() {
+			budget -= idleChecksPerHeartbeat
 		}
 	}
 	if e.unloadCursor > 0 {

@@ -43,7 +43,9 @@ type leadership struct {
 	handOverTimer *host.Timer
 	// pressuredWriteAt is the time of a recent AdmitWrite, or 0 if there was none.
 	pressuredWriteAt time.Duration
-	startedAt        time.Duration
+	// idleHeartbeatAt is the time of the next sendIdleHeartbeats, or 0 while every voter can answer.
+	idleHeartbeatAt time.Duration
+	startedAt       time.Duration
 }
 
 // IsOwner reports whether the replica leads the group and has committed in its epoch.
