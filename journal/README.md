@@ -92,6 +92,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [spill.md](decisions/spill.md): when a busy site sends clients and documents to its neighbours.
 - [convergence.md](decisions/convergence.md): changing the number of replicas, rebalancing a site and draining without a coordinator.
 - [repair-batches.md](decisions/repair-batches.md): repairing and returning closed documents in batches, and the small ones without loading them.
+- [home-shard-owners.md](decisions/home-shard-owners.md): a busy owner hands home shards to their other voters.
 - [closed-documents.md](decisions/closed-documents.md): keeping closed documents near their editors through months of outages.
 
 ### Operations

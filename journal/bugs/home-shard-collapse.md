@@ -25,6 +25,6 @@ Creations a second in each 5 s, with 100 in progress and then 4,100. The changes
 | Before | 363, 353 | 161, 0, 48, 0, 0, 0, 0, 0 | Up to 19,000 | 10.3 s |
 | After | 363, 333 | 244, 373, 342, 302, 297, 333, 288, 334 | About 3,000 | 0.2 s |
 
-**What remains.** The creations still gather at the slowest shard's owner, so its capacity bounds a closed loop over all shards. It does not hand its shards to a less busy voter. Requests for one node's documents have no window without a tenant.
+**What remains.** The creations still gather at the slowest shard's owner, so its capacity bounds a closed loop over all shards. It now [hands shards to less busy voters](../decisions/home-shard-owners.md). Requests for one node's documents have no window without a tenant.
 
 **Tests.** `TestHomeShardKeepsItsGoodputUnderAFloodOfCreations` and `TestLookupsAvoidASaturatedVoterOfTheHomeShard` in `internal/node/fabric`.

@@ -66,6 +66,7 @@ type Message struct {
 	//	*Message_ClosedStep
 	//	*Message_ClosedStepResult
 	//	*Message_LoadReport
+	//	*Message_ShardLoad
 	//	*Message_Initialize
 	//	*Message_Suspicion
 	//	*Message_ReachabilityCheck
@@ -449,6 +450,15 @@ func (x *Message) GetLoadReport() *LoadReport {
 	return nil
 }
 
+func (x *Message) GetShardLoad() *ShardLoad {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ShardLoad); ok {
+			return x.ShardLoad
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetInitialize() *Initialize {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Initialize); ok {
@@ -729,6 +739,10 @@ type Message_LoadReport struct {
 	LoadReport *LoadReport `protobuf:"bytes,81,opt,name=load_report,json=loadReport,proto3,oneof"`
 }
 
+type Message_ShardLoad struct {
+	ShardLoad *ShardLoad `protobuf:"bytes,640,opt,name=shard_load,json=shardLoad,proto3,oneof"`
+}
+
 type Message_Initialize struct {
 	Initialize *Initialize `protobuf:"bytes,25,opt,name=initialize,proto3,oneof"`
 }
@@ -859,6 +873,8 @@ func (*Message_ClosedStep) isMessage_Body() {}
 func (*Message_ClosedStepResult) isMessage_Body() {}
 
 func (*Message_LoadReport) isMessage_Body() {}
+
+func (*Message_ShardLoad) isMessage_Body() {}
 
 func (*Message_Initialize) isMessage_Body() {}
 
@@ -1088,6 +1104,61 @@ func (x *LoadReport) GetDelayUs() uint64 {
 	return 0
 }
 
+// ShardLoad asks a voter of a home shard for its load. The answer sets the fields. It needs cluster version 5.
+type ShardLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time that reads and creations wait at the node.
+	DelayUs uint64 `protobuf:"varint,1,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	// The number of home shards that the node owns, or is about to own.
+	OwnedCount    uint32 `protobuf:"varint,2,opt,name=owned_count,json=ownedCount,proto3" json:"owned_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLoad) Reset() {
+	*x = ShardLoad{}
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLoad) ProtoMessage() {}
+
+func (x *ShardLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
+func (*ShardLoad) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardLoad) GetDelayUs() uint64 {
+	if x != nil {
+		return x.DelayUs
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetOwnedCount() uint32 {
+	if x != nil {
+		return x.OwnedCount
+	}
+	return 0
+}
+
 // Initialize asks the receiver to create the cluster. An Outcome answers it.
 type Initialize struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1097,7 +1168,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1180,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1193,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
 // Suspicion asks the receiver to probe a node that the sender is waiting for.
@@ -1137,7 +1208,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1220,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1233,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Suspicion) GetNode() *Node {
@@ -1189,7 +1260,7 @@ type ReachabilityCheck struct {
 
 func (x *ReachabilityCheck) Reset() {
 	*x = ReachabilityCheck{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1272,7 @@ func (x *ReachabilityCheck) String() string {
 func (*ReachabilityCheck) ProtoMessage() {}
 
 func (x *ReachabilityCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1285,7 @@ func (x *ReachabilityCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachabilityCheck.ProtoReflect.Descriptor instead.
 func (*ReachabilityCheck) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReachabilityCheck) GetSuspicion() *Suspicion {
@@ -1236,7 +1307,7 @@ type PayloadFragment struct {
 
 func (x *PayloadFragment) Reset() {
 	*x = PayloadFragment{}
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1319,7 @@ func (x *PayloadFragment) String() string {
 func (*PayloadFragment) ProtoMessage() {}
 
 func (x *PayloadFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_message_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1332,7 @@ func (x *PayloadFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadFragment.ProtoReflect.Descriptor instead.
 func (*PayloadFragment) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PayloadFragment) GetOffset() uint32 {
@@ -1289,7 +1360,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\x1a\x1ebivane/wire/v1/residency.proto\"\xeb\x18\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\x1a\x1ebivane/wire/v1/residency.proto\"\xa8\x19\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1333,7 +1404,9 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"closedStep\x12Q\n" +
 	"\x12closed_step_result\x18\xb9\x03 \x01(\v2 .bivane.wire.v1.ClosedStepResultH\x00R\x10closedStepResult\x12=\n" +
 	"\vload_report\x18Q \x01(\v2\x1a.bivane.wire.v1.LoadReportH\x00R\n" +
-	"loadReport\x12<\n" +
+	"loadReport\x12;\n" +
+	"\n" +
+	"shard_load\x18\x80\x05 \x01(\v2\x19.bivane.wire.v1.ShardLoadH\x00R\tshardLoad\x12<\n" +
 	"\n" +
 	"initialize\x18\x19 \x01(\v2\x1a.bivane.wire.v1.InitializeH\x00R\n" +
 	"initialize\x129\n" +
@@ -1371,7 +1444,11 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\"'\n" +
 	"\n" +
 	"LoadReport\x12\x19\n" +
-	"\bdelay_us\x18\x01 \x01(\x04R\adelayUs\"\f\n" +
+	"\bdelay_us\x18\x01 \x01(\x04R\adelayUs\"G\n" +
+	"\tShardLoad\x12\x19\n" +
+	"\bdelay_us\x18\x01 \x01(\x04R\adelayUs\x12\x1f\n" +
+	"\vowned_count\x18\x02 \x01(\rR\n" +
+	"ownedCount\"\f\n" +
 	"\n" +
 	"Initialize\"T\n" +
 	"\tSuspicion\x12(\n" +
@@ -1398,118 +1475,120 @@ func file_bivane_wire_v1_message_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_message_proto_rawDescData
 }
 
-var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_bivane_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*Message)(nil),           // 0: bivane.wire.v1.Message
 	(*Routed)(nil),            // 1: bivane.wire.v1.Routed
 	(*WallTime)(nil),          // 2: bivane.wire.v1.WallTime
 	(*LoadReport)(nil),        // 3: bivane.wire.v1.LoadReport
-	(*Initialize)(nil),        // 4: bivane.wire.v1.Initialize
-	(*Suspicion)(nil),         // 5: bivane.wire.v1.Suspicion
-	(*ReachabilityCheck)(nil), // 6: bivane.wire.v1.ReachabilityCheck
-	(*PayloadFragment)(nil),   // 7: bivane.wire.v1.PayloadFragment
-	(*RaftMessage)(nil),       // 8: bivane.wire.v1.RaftMessage
-	(*Request)(nil),           // 9: bivane.wire.v1.Request
-	(*Response)(nil),          // 10: bivane.wire.v1.Response
-	(*Delivery)(nil),          // 11: bivane.wire.v1.Delivery
-	(*Interest)(nil),          // 12: bivane.wire.v1.Interest
-	(*PresenceUpdate)(nil),    // 13: bivane.wire.v1.PresenceUpdate
-	(*BroadcastRelay)(nil),    // 14: bivane.wire.v1.BroadcastRelay
-	(*Revive)(nil),            // 15: bivane.wire.v1.Revive
-	(*Salvage)(nil),           // 16: bivane.wire.v1.Salvage
-	(*SalvageResult)(nil),     // 17: bivane.wire.v1.SalvageResult
-	(*Signal)(nil),            // 18: bivane.wire.v1.Signal
-	(*Lookup)(nil),            // 19: bivane.wire.v1.Lookup
-	(*LookupResult)(nil),      // 20: bivane.wire.v1.LookupResult
-	(*Hint)(nil),              // 21: bivane.wire.v1.Hint
-	(*OverlayMessage)(nil),    // 22: bivane.wire.v1.OverlayMessage
-	(*Outcome)(nil),           // 23: bivane.wire.v1.Outcome
-	(*Removal)(nil),           // 24: bivane.wire.v1.Removal
-	(*Prepare)(nil),           // 25: bivane.wire.v1.Prepare
-	(*Start)(nil),             // 26: bivane.wire.v1.Start
-	(*QueryBatch)(nil),        // 27: bivane.wire.v1.QueryBatch
-	(*ReportBatch)(nil),       // 28: bivane.wire.v1.ReportBatch
-	(*ComparisonRequest)(nil), // 29: bivane.wire.v1.ComparisonRequest
-	(*StopToken)(nil),         // 30: bivane.wire.v1.StopToken
-	(*UnreachablePeers)(nil),  // 31: bivane.wire.v1.UnreachablePeers
-	(*LagReport)(nil),         // 32: bivane.wire.v1.LagReport
-	(*Reserve)(nil),           // 33: bivane.wire.v1.Reserve
-	(*Reservation)(nil),       // 34: bivane.wire.v1.Reservation
-	(*Chunk)(nil),             // 35: bivane.wire.v1.Chunk
-	(*ChunkAck)(nil),          // 36: bivane.wire.v1.ChunkAck
-	(*ClosedStep)(nil),        // 37: bivane.wire.v1.ClosedStep
-	(*ClosedStepResult)(nil),  // 38: bivane.wire.v1.ClosedStepResult
-	(*OperatorRequest)(nil),   // 39: bivane.wire.v1.OperatorRequest
-	(*SiteStatus)(nil),        // 40: bivane.wire.v1.SiteStatus
-	(*Survey)(nil),            // 41: bivane.wire.v1.Survey
-	(*SurveyResult)(nil),      // 42: bivane.wire.v1.SurveyResult
-	(*ShardSurvey)(nil),       // 43: bivane.wire.v1.ShardSurvey
-	(*ContentChunk)(nil),      // 44: bivane.wire.v1.ContentChunk
-	(*EarlyRead)(nil),         // 45: bivane.wire.v1.EarlyRead
-	(*ClusterEntry)(nil),      // 46: bivane.wire.v1.ClusterEntry
-	(*ArchiveCall)(nil),       // 47: bivane.wire.v1.ArchiveCall
-	(*ArchiveResult)(nil),     // 48: bivane.wire.v1.ArchiveResult
-	(*ForwardedUpdates)(nil),  // 49: bivane.wire.v1.ForwardedUpdates
-	(*Node)(nil),              // 50: bivane.wire.v1.Node
+	(*ShardLoad)(nil),         // 4: bivane.wire.v1.ShardLoad
+	(*Initialize)(nil),        // 5: bivane.wire.v1.Initialize
+	(*Suspicion)(nil),         // 6: bivane.wire.v1.Suspicion
+	(*ReachabilityCheck)(nil), // 7: bivane.wire.v1.ReachabilityCheck
+	(*PayloadFragment)(nil),   // 8: bivane.wire.v1.PayloadFragment
+	(*RaftMessage)(nil),       // 9: bivane.wire.v1.RaftMessage
+	(*Request)(nil),           // 10: bivane.wire.v1.Request
+	(*Response)(nil),          // 11: bivane.wire.v1.Response
+	(*Delivery)(nil),          // 12: bivane.wire.v1.Delivery
+	(*Interest)(nil),          // 13: bivane.wire.v1.Interest
+	(*PresenceUpdate)(nil),    // 14: bivane.wire.v1.PresenceUpdate
+	(*BroadcastRelay)(nil),    // 15: bivane.wire.v1.BroadcastRelay
+	(*Revive)(nil),            // 16: bivane.wire.v1.Revive
+	(*Salvage)(nil),           // 17: bivane.wire.v1.Salvage
+	(*SalvageResult)(nil),     // 18: bivane.wire.v1.SalvageResult
+	(*Signal)(nil),            // 19: bivane.wire.v1.Signal
+	(*Lookup)(nil),            // 20: bivane.wire.v1.Lookup
+	(*LookupResult)(nil),      // 21: bivane.wire.v1.LookupResult
+	(*Hint)(nil),              // 22: bivane.wire.v1.Hint
+	(*OverlayMessage)(nil),    // 23: bivane.wire.v1.OverlayMessage
+	(*Outcome)(nil),           // 24: bivane.wire.v1.Outcome
+	(*Removal)(nil),           // 25: bivane.wire.v1.Removal
+	(*Prepare)(nil),           // 26: bivane.wire.v1.Prepare
+	(*Start)(nil),             // 27: bivane.wire.v1.Start
+	(*QueryBatch)(nil),        // 28: bivane.wire.v1.QueryBatch
+	(*ReportBatch)(nil),       // 29: bivane.wire.v1.ReportBatch
+	(*ComparisonRequest)(nil), // 30: bivane.wire.v1.ComparisonRequest
+	(*StopToken)(nil),         // 31: bivane.wire.v1.StopToken
+	(*UnreachablePeers)(nil),  // 32: bivane.wire.v1.UnreachablePeers
+	(*LagReport)(nil),         // 33: bivane.wire.v1.LagReport
+	(*Reserve)(nil),           // 34: bivane.wire.v1.Reserve
+	(*Reservation)(nil),       // 35: bivane.wire.v1.Reservation
+	(*Chunk)(nil),             // 36: bivane.wire.v1.Chunk
+	(*ChunkAck)(nil),          // 37: bivane.wire.v1.ChunkAck
+	(*ClosedStep)(nil),        // 38: bivane.wire.v1.ClosedStep
+	(*ClosedStepResult)(nil),  // 39: bivane.wire.v1.ClosedStepResult
+	(*OperatorRequest)(nil),   // 40: bivane.wire.v1.OperatorRequest
+	(*SiteStatus)(nil),        // 41: bivane.wire.v1.SiteStatus
+	(*Survey)(nil),            // 42: bivane.wire.v1.Survey
+	(*SurveyResult)(nil),      // 43: bivane.wire.v1.SurveyResult
+	(*ShardSurvey)(nil),       // 44: bivane.wire.v1.ShardSurvey
+	(*ContentChunk)(nil),      // 45: bivane.wire.v1.ContentChunk
+	(*EarlyRead)(nil),         // 46: bivane.wire.v1.EarlyRead
+	(*ClusterEntry)(nil),      // 47: bivane.wire.v1.ClusterEntry
+	(*ArchiveCall)(nil),       // 48: bivane.wire.v1.ArchiveCall
+	(*ArchiveResult)(nil),     // 49: bivane.wire.v1.ArchiveResult
+	(*ForwardedUpdates)(nil),  // 50: bivane.wire.v1.ForwardedUpdates
+	(*Node)(nil),              // 51: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
-	8,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
-	9,  // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
-	10, // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
-	11, // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
-	12, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
-	13, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
-	14, // 6: bivane.wire.v1.Message.broadcast_relay:type_name -> bivane.wire.v1.BroadcastRelay
-	15, // 7: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
-	16, // 8: bivane.wire.v1.Message.salvage:type_name -> bivane.wire.v1.Salvage
-	17, // 9: bivane.wire.v1.Message.salvage_result:type_name -> bivane.wire.v1.SalvageResult
-	18, // 10: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
-	19, // 11: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
-	20, // 12: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
-	21, // 13: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
+	9,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
+	10, // 1: bivane.wire.v1.Message.request:type_name -> bivane.wire.v1.Request
+	11, // 2: bivane.wire.v1.Message.response:type_name -> bivane.wire.v1.Response
+	12, // 3: bivane.wire.v1.Message.delivery:type_name -> bivane.wire.v1.Delivery
+	13, // 4: bivane.wire.v1.Message.interest:type_name -> bivane.wire.v1.Interest
+	14, // 5: bivane.wire.v1.Message.presence_update:type_name -> bivane.wire.v1.PresenceUpdate
+	15, // 6: bivane.wire.v1.Message.broadcast_relay:type_name -> bivane.wire.v1.BroadcastRelay
+	16, // 7: bivane.wire.v1.Message.revive:type_name -> bivane.wire.v1.Revive
+	17, // 8: bivane.wire.v1.Message.salvage:type_name -> bivane.wire.v1.Salvage
+	18, // 9: bivane.wire.v1.Message.salvage_result:type_name -> bivane.wire.v1.SalvageResult
+	19, // 10: bivane.wire.v1.Message.signal:type_name -> bivane.wire.v1.Signal
+	20, // 11: bivane.wire.v1.Message.lookup:type_name -> bivane.wire.v1.Lookup
+	21, // 12: bivane.wire.v1.Message.lookup_result:type_name -> bivane.wire.v1.LookupResult
+	22, // 13: bivane.wire.v1.Message.hint:type_name -> bivane.wire.v1.Hint
 	1,  // 14: bivane.wire.v1.Message.routed:type_name -> bivane.wire.v1.Routed
-	22, // 15: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
-	23, // 16: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
-	24, // 17: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
-	25, // 18: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
-	26, // 19: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
-	27, // 20: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
-	28, // 21: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
-	29, // 22: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
-	30, // 23: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
-	31, // 24: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
-	32, // 25: bivane.wire.v1.Message.lag_report:type_name -> bivane.wire.v1.LagReport
-	33, // 26: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
-	34, // 27: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
-	35, // 28: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
-	36, // 29: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
-	37, // 30: bivane.wire.v1.Message.closed_step:type_name -> bivane.wire.v1.ClosedStep
-	38, // 31: bivane.wire.v1.Message.closed_step_result:type_name -> bivane.wire.v1.ClosedStepResult
+	23, // 15: bivane.wire.v1.Message.overlay:type_name -> bivane.wire.v1.OverlayMessage
+	24, // 16: bivane.wire.v1.Message.outcome:type_name -> bivane.wire.v1.Outcome
+	25, // 17: bivane.wire.v1.Message.removal:type_name -> bivane.wire.v1.Removal
+	26, // 18: bivane.wire.v1.Message.prepare:type_name -> bivane.wire.v1.Prepare
+	27, // 19: bivane.wire.v1.Message.start:type_name -> bivane.wire.v1.Start
+	28, // 20: bivane.wire.v1.Message.query_batch:type_name -> bivane.wire.v1.QueryBatch
+	29, // 21: bivane.wire.v1.Message.report_batch:type_name -> bivane.wire.v1.ReportBatch
+	30, // 22: bivane.wire.v1.Message.comparison_request:type_name -> bivane.wire.v1.ComparisonRequest
+	31, // 23: bivane.wire.v1.Message.stop_token:type_name -> bivane.wire.v1.StopToken
+	32, // 24: bivane.wire.v1.Message.unreachable_peers:type_name -> bivane.wire.v1.UnreachablePeers
+	33, // 25: bivane.wire.v1.Message.lag_report:type_name -> bivane.wire.v1.LagReport
+	34, // 26: bivane.wire.v1.Message.reserve:type_name -> bivane.wire.v1.Reserve
+	35, // 27: bivane.wire.v1.Message.reservation:type_name -> bivane.wire.v1.Reservation
+	36, // 28: bivane.wire.v1.Message.chunk:type_name -> bivane.wire.v1.Chunk
+	37, // 29: bivane.wire.v1.Message.chunk_ack:type_name -> bivane.wire.v1.ChunkAck
+	38, // 30: bivane.wire.v1.Message.closed_step:type_name -> bivane.wire.v1.ClosedStep
+	39, // 31: bivane.wire.v1.Message.closed_step_result:type_name -> bivane.wire.v1.ClosedStepResult
 	3,  // 32: bivane.wire.v1.Message.load_report:type_name -> bivane.wire.v1.LoadReport
-	4,  // 33: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
-	5,  // 34: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
-	6,  // 35: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
-	39, // 36: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
-	40, // 37: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
-	41, // 38: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
-	42, // 39: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
-	43, // 40: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
-	44, // 41: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
-	7,  // 42: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
-	45, // 43: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
-	2,  // 44: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
-	46, // 45: bivane.wire.v1.Message.revocation:type_name -> bivane.wire.v1.ClusterEntry
-	47, // 46: bivane.wire.v1.Message.archive_call:type_name -> bivane.wire.v1.ArchiveCall
-	48, // 47: bivane.wire.v1.Message.archive_result:type_name -> bivane.wire.v1.ArchiveResult
-	49, // 48: bivane.wire.v1.Message.forwarded_updates:type_name -> bivane.wire.v1.ForwardedUpdates
-	0,  // 49: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	50, // 50: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	5,  // 51: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	4,  // 33: bivane.wire.v1.Message.shard_load:type_name -> bivane.wire.v1.ShardLoad
+	5,  // 34: bivane.wire.v1.Message.initialize:type_name -> bivane.wire.v1.Initialize
+	6,  // 35: bivane.wire.v1.Message.suspicion:type_name -> bivane.wire.v1.Suspicion
+	7,  // 36: bivane.wire.v1.Message.reachability_check:type_name -> bivane.wire.v1.ReachabilityCheck
+	40, // 37: bivane.wire.v1.Message.operator_request:type_name -> bivane.wire.v1.OperatorRequest
+	41, // 38: bivane.wire.v1.Message.site_status:type_name -> bivane.wire.v1.SiteStatus
+	42, // 39: bivane.wire.v1.Message.survey:type_name -> bivane.wire.v1.Survey
+	43, // 40: bivane.wire.v1.Message.survey_result:type_name -> bivane.wire.v1.SurveyResult
+	44, // 41: bivane.wire.v1.Message.shard_survey:type_name -> bivane.wire.v1.ShardSurvey
+	45, // 42: bivane.wire.v1.Message.content_chunk:type_name -> bivane.wire.v1.ContentChunk
+	8,  // 43: bivane.wire.v1.Message.payload_fragment:type_name -> bivane.wire.v1.PayloadFragment
+	46, // 44: bivane.wire.v1.Message.early_read:type_name -> bivane.wire.v1.EarlyRead
+	2,  // 45: bivane.wire.v1.Message.wall_time:type_name -> bivane.wire.v1.WallTime
+	47, // 46: bivane.wire.v1.Message.revocation:type_name -> bivane.wire.v1.ClusterEntry
+	48, // 47: bivane.wire.v1.Message.archive_call:type_name -> bivane.wire.v1.ArchiveCall
+	49, // 48: bivane.wire.v1.Message.archive_result:type_name -> bivane.wire.v1.ArchiveResult
+	50, // 49: bivane.wire.v1.Message.forwarded_updates:type_name -> bivane.wire.v1.ForwardedUpdates
+	0,  // 50: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	51, // 51: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	6,  // 52: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1563,6 +1642,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_ClosedStep)(nil),
 		(*Message_ClosedStepResult)(nil),
 		(*Message_LoadReport)(nil),
+		(*Message_ShardLoad)(nil),
 		(*Message_Initialize)(nil),
 		(*Message_Suspicion)(nil),
 		(*Message_ReachabilityCheck)(nil),
@@ -1586,7 +1666,7 @@ func file_bivane_wire_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_message_proto_rawDesc), len(file_bivane_wire_v1_message_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,6 +65,8 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.migrator.HandleReserve(from, message)
 	case *wire.Message_LoadReport:
 		w.offload.HandleQuery(from, message)
+	case *wire.Message_ShardLoad:
+		from.Reply(message, w.repairer.ReportShardLoad())
 	case *wire.Message_Chunk:
 		w.migrator.HandleChunk(from, message)
 	case *wire.Message_ClosedStep:

@@ -69,7 +69,7 @@ func (w wiring) HandleOwnershipStart(replica *replication.Replica, previous *wir
 	if location.IsShardKey(replica.Key()) {
 		// Its voters are far apart, so an election would add much to each creation.
 		replica.Pin()
-		w.repairer.HandleShardOwnership()
+		w.repairer.HandleShardOwnershipStart(replica)
 		// Earlier releases did not announce a revival.
 		w.directory.AnnounceRevival(replica)
 		w.summaries.HandleOwnershipStart(replica)
@@ -109,6 +109,7 @@ func (w wiring) startDocumentOwnership(replica *replication.Replica, cause, prev
 func (w wiring) HandleOwnershipStop(replica *replication.Replica) {
 	w.migrator.HandleOwnershipStop(replica)
 	if location.IsShardKey(replica.Key()) {
+		w.repairer.HandleShardOwnershipStop(replica)
 		replica.Unpin()
 		return
 	}

@@ -120,6 +120,7 @@ func (w wiring) serveShard(replica *replication.Replica, shard *directory.Shard,
 	}
 	switch operation := request.Operation.(type) {
 	case *wire.Request_ShardCommand:
+		w.repairer.HandleShardCommand(replica.Key())
 		shard.Write(w.directory.PrepareCommand(replica.Key(), operation.ShardCommand), reply)
 	case *wire.Request_ShardList:
 		shard.List(operation.ShardList.AfterKey, w.maintenance.IsListingIncomplete(replica.Key()), reply)

@@ -80,6 +80,7 @@ type Repairer struct {
 	closed         closedSweep
 	drain          drainSweep
 	shards         shardKeeper
+	balancer       shardBalancer
 	census         censusSweep
 	obsolete       obsoleteSweep
 	rebalancer     rebalancer
@@ -100,8 +101,9 @@ func New(dependencies Dependencies) *Repairer {
 	r.census = censusSweep{repairer: r}
 	r.census.sweep = r.Engine.Catalog().NewSweep(1, &r.census)
 	r.census.sweep.BorrowStates()
-	r.shards = shardKeeper{repairer: r}
+	r.shards = shardKeeper{repairer: r, holds: map[*replication.Replica]*ownershipHold{}}
 	r.shards.timer = r.Env.Clock.NewTimer(r.shards.reviewShards)
+	r.balancer = shardBalancer{repairer: r, activeKeys: map[string]bool{}, timer: r.Env.Clock.NewTimer(r.balancer.takeSample)}
 	r.obsolete = obsoleteSweep{repairer: r}
 	r.obsolete.sweep = r.Engine.Catalog().NewSweep(maxRepairCount, &r.obsolete)
 	r.rebalancer = rebalancer{repairer: r, changedAt: map[*link.Peer]time.Duration{}}

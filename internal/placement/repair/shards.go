@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
 
@@ -18,6 +19,11 @@ const (
 	shardReviewDelay = 5 * time.Second
 	// shardReviewInterval covers changes beyond this node's ring neighbours.
 	shardReviewInterval = 5 * time.Minute
+	// An ownership that has arrived by a move is held for one holdPeriod, and for up to maxHoldPeriodCount while its load lasts.
+	holdPeriod         = 30 * time.Second
+	maxHoldPeriodCount = 20
+	// A shard with at most idleEntryCount log entries in a holdPeriod is idle.
+	idleEntryCount = 30
 )
 
 // shardKeeper keeps each home shard owned, findable at its position, and at that position's successors.
@@ -25,6 +31,32 @@ type shardKeeper struct {
 	repairer    *Repairer
 	timer       *host.Timer
 	queuedCount int
+	holds       map[*replication.Replica]*ownershipHold
+}
+
+// ownershipHold keeps a shard from returning to a more central voter while the load for which that handed it over lasts.
+type ownershipHold struct {
+	timer *host.Timer
+	// lastIndex is the applied log index at the start of the current period.
+	lastIndex, peakEntryCount uint64
+	periodCount               int
+}
+
+func (k *shardKeeper) startHold(replica *replication.Replica) {
+	hold := &ownershipHold{}
+	_, hold.lastIndex = replica.AppliedRange()
+	hold.timer = k.repairer.Env.Clock.AfterFunc(holdPeriod, func() {
+		_, lastIndex := replica.AppliedRange()
+		entryCount := lastIndex - hold.lastIndex
+		hold.lastIndex, hold.peakEntryCount = lastIndex, max(hold.peakEntryCount, entryCount)
+		if hold.periodCount++; hold.periodCount < maxHoldPeriodCount && entryCount > max(hold.peakEntryCount/2, idleEntryCount) {
+			hold.timer.Reset(holdPeriod)
+		} else {
+			delete(k.holds, replica)
+			k.timer.RunWithin(shardReviewDelay)
+		}
+	})
+	k.holds[replica] = hold
 }
 
 func (k *shardKeeper) reviewShards() {
@@ -73,8 +105,14 @@ func (k *shardKeeper) moveToSuccessors(replica *replication.Replica, successors 
 	isMisplaced := func(member *wire.Member) bool {
 		return !slices.ContainsFunc(expected, func(node *wire.Node) bool { return node.Name == member.Node.Name })
 	}
-	if len(expected) == len(members) && !slices.ContainsFunc(members, isMisplaced) && expected[0].Name == r.Env.Self.Name {
-		return true
+	if len(expected) == len(members) && !slices.ContainsFunc(members, isMisplaced) {
+		// The end of a hold starts another review.
+		if expected[0].Name == r.Env.Self.Name || k.holds[replica] != nil {
+			return true
+		}
+		if r.Links.GetPeer(expected[0]).GetBusyDelay() >= timeouts.BusyDelay {
+			return false
+		}
 	}
 	isHealthy := !slices.ContainsFunc(members, func(member *wire.Member) bool { return !r.Links.GetPeer(member.Node).IsAvailable() })
 	if isHealthy && len(expected) >= len(members) && r.Migrator.CanMove(replica) && r.queue.countActive(jobRepair) < maxRepairCount {
@@ -83,5 +121,18 @@ func (k *shardKeeper) moveToSuccessors(replica *replication.Replica, successors 
 	return false
 }
 
-// HandleShardOwnership reviews a home shard that this node has begun to own.
-func (r *Repairer) HandleShardOwnership() { r.shards.timer.RunWithin(shardReviewDelay) }
+// HandleShardOwnershipStart reviews a home shard that this node has begun to own.
+func (r *Repairer) HandleShardOwnershipStart(replica *replication.Replica) {
+	if replica.Configuration().TargetOwnerId == replica.ID() {
+		r.shards.startHold(replica)
+	}
+	r.shards.timer.RunWithin(shardReviewDelay)
+}
+
+// HandleShardOwnershipStop forgets the home shard of replica.
+func (r *Repairer) HandleShardOwnershipStop(replica *replication.Replica) {
+	if hold := r.shards.holds[replica]; hold != nil {
+		hold.timer.Stop()
+		delete(r.shards.holds, replica)
+	}
+}
