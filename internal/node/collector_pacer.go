@@ -53,8 +53,6 @@ func readCollectorCounters() collectorCounters {
 // quiet documents then needs little more than its live heap. journal/decisions/heap-size.md has the figures.
 type collectorPacer struct {
 	mutex sync.Mutex
-	// isStarting leaves only the memory limit. Most of what a start allocates is the catalog, so collections would only delay it.
-	isStarting bool
 	// cycleStart follows the last collection, and rateStart the last measurement of allocationRate.
 	cycleStart, rateStart  collectorCounters
 	cycleTime              time.Duration
@@ -69,21 +67,7 @@ type collectorPacer struct {
 func (p *collectorPacer) adjustHeadroom() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if percent := p.choosePercent(readCollectorCounters()); p.isStarting {
-		debug.SetGCPercent(-1)
-	} else {
-		debug.SetGCPercent(percent)
-	}
-}
-
-// endStart accepts a nil pacer.
-func (p *collectorPacer) endStart() {
-	if p != nil {
-		p.mutex.Lock()
-		p.isStarting = false
-		p.mutex.Unlock()
-		p.adjustHeadroom()
-	}
+	debug.SetGCPercent(p.choosePercent(readCollectorCounters()))
 }
 
 // choosePercent returns a value for GOGC.

@@ -37,7 +37,7 @@ type memoryBudget struct {
 func startMemoryBudget(controller *admission.Controller, runtimeBytes int) *memoryBudget {
 	b := &memoryBudget{admission: controller, runtimeBytes: min(runtimeBytes, int(debug.SetMemoryLimit(-1)))}
 	if os.Getenv("GOGC") == "" {
-		b.pacer = &collectorPacer{isStarting: true}
+		b.pacer = &collectorPacer{}
 	}
 	reserveHeap(b.runtimeBytes)
 	adviseHugePages(true)

@@ -76,7 +76,6 @@ type node struct {
 	cookie     adminCookie
 	bulkAudit  bulkAudit
 
-	peerListener              net.Listener
 	clientServer, adminServer *httpServer
 	isStopping                atomic.Bool
 	// yjsQueue is set once gateway exists and the queue has the updates that the last process has saved.
@@ -143,9 +142,11 @@ func (n *node) serveUntil(ctx context.Context, loadPlatform PlatformLoader) erro
 		n.secrets.tokenClock.getWallTime = n.platform.GetWallTime
 		return err
 	}
+	startedAt := time.Now()
+	var storeDuration, replicasDuration time.Duration
 	for _, step := range []func(context.Context) error{
-		n.readDescriptorLimit, n.loadIdentity, n.openArchive, n.bindPorts, setPlatform, n.startAdminServer, n.openStore, n.loadAdminCookie,
-		n.startFabric, n.startGateway,
+		n.readDescriptorLimit, n.loadIdentity, n.openArchive, n.bindPorts, setPlatform, n.startAdminServer,
+		measureStep(n.openStore, &storeDuration), n.loadAdminCookie, measureStep(n.startFabric, &replicasDuration), n.startGateway,
 	} {
 		if err := step(ctx); ctx.Err() != nil {
 			return nil
@@ -155,11 +156,22 @@ func (n *node) serveUntil(ctx context.Context, loadPlatform PlatformLoader) erro
 	}
 	n.logger.Info("node started", "version", version.Get(), "failure_domain", n.self.FailureDomain,
 		"peer_address", n.self.Address, "client_url", n.config.ClientAdvertise, "admin_url", n.config.AdminAdvertise,
-		"max_connections", n.getMaxWebSockets())
+		"max_connections", n.getMaxWebSockets(),
+		"start_ms", time.Since(startedAt).Milliseconds(), "store_ms", storeDuration.Milliseconds(), "replicas_ms", replicasDuration.Milliseconds())
 	go processors.Scale(func() time.Duration { return n.loop.Admission().GetDelay(admission.Read) })
 	n.runPeriodicTasks(ctx, reloadRequests)
 	n.stopGracefully()
 	return nil
+}
+
+// measureStep returns a step of the start that runs step, and stores how long it took in duration.
+func measureStep(step func(context.Context) error, duration *time.Duration) func(context.Context) error {
+	return func(ctx context.Context) error {
+		startedAt := time.Now()
+		err := step(ctx)
+		*duration = time.Since(startedAt)
+		return err
+	}
 }
 
 func (n *node) loadIdentity(context.Context) (err error) {
@@ -177,23 +189,21 @@ func (n *node) loadIdentity(context.Context) (err error) {
 }
 
 func (n *node) bindPorts(ctx context.Context) (err error) {
-	// Links keep alive the connections that need it, so an idle one sends no packets.
-	if n.peerListener, err = listenWhenFree(ctx, net.ListenConfig{KeepAlive: -1}, n.config.PeerListen); err != nil {
-		return fmt.Errorf("peer_listen: %w", err)
+	// These ports stay closed until the event loop runs, so that peers and clients fail over while a slow store opens.
+	for _, port := range []struct{ key, address string }{{"peer_listen", n.config.PeerListen}, {"client_listen", n.config.ClientListen}} {
+		probe, err := listenWhenFree(ctx, net.ListenConfig{}, port.address)
+		if err != nil {
+			return fmt.Errorf("%s: %w", port.key, err)
+		}
+		probe.Close()
 	}
-	// The client port stays closed until the event loop runs, so that clients fail over while a slow store opens.
-	probe, err := listenWhenFree(ctx, net.ListenConfig{}, n.config.ClientListen)
-	if err != nil {
-		return fmt.Errorf("client_listen: %w", err)
-	}
-	probe.Close()
 	n.adminServer, err = n.listenHTTP("admin_listen", n.config.AdminListen, n.config.HasAdminTLS(), socket.ListenerConfig{
 		MaxConnections: n.descriptors.adminConnections,
 	})
 	return err
 }
 
-func (n *node) startFabric(context.Context) (err error) {
+func (n *node) startFabric(ctx context.Context) (err error) {
 	n.transport = transport.New(n.buildTransportConfig())
 	var seed [32]byte
 	cryptorand.Read(seed[:])
@@ -230,7 +240,6 @@ func (n *node) startFabric(context.Context) (err error) {
 	n.env.Clock.SetNow(n.loop.Now())
 	n.updateWallTime()
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
-	n.memory.pacer.endStart()
 	if label := n.fabric.Engine().Catalog().GetMissingLabel(); label != "" {
 		return fmt.Errorf("labels lacks %q, and the node has replicas with that residency: start it with the label, and drain it first", label)
 	}
@@ -246,9 +255,14 @@ func (n *node) startFabric(context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	// Links keep alive the connections that need it, so an idle one sends no packets.
+	peerListener, err := listenWhenFree(ctx, net.ListenConfig{KeepAlive: -1}, n.config.PeerListen)
+	if err != nil {
+		return fmt.Errorf("peer_listen: %w", err)
+	}
 	n.trackTokenRequirements()
 	n.startConfirmation()
-	n.transport.Start(n.fabric.Connections())
+	n.transport.Start(n.platform.WrapListener(peerListener), n.fabric.Connections())
 	n.loop.AnswerUnread, n.turn.OnWrite = n.transport.AnswerUnread, n.loop.Admission().NoteStep
 	go n.endBootOnDamage(func() { n.loop.Run(n.turn.Begin, n.endTurn) })
 	return nil
@@ -265,8 +279,8 @@ func (n *node) endTurn() {
 
 func (n *node) buildTransportConfig() transport.Config {
 	return transport.Config{
-		Listener: n.platform.WrapListener(n.peerListener), Credentials: n.secrets.credentials,
-		Now: n.loop.Now, Logger: n.logger, Admission: n.loop.Admission(),
+		Credentials: n.secrets.credentials,
+		Now:         n.loop.Now, Logger: n.logger, Admission: n.loop.Admission(),
 		Dial: n.platform.Dial, LookupHost: n.platform.LookupHost, MaxInboundHandshakes: n.descriptors.peerHandshakes,
 		MaxConnections: n.descriptors.peerConnections + n.descriptors.clientConnections,
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -35,6 +36,8 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	// The replayed log is now garbage and nearly the whole heap, so this is quick. The catalog then reuses its pages.
+	runtime.GC()
 	n.metrics.addCounter("bivane_disk_read_errors_total", "Reads of a stored block that failed or had a wrong checksum.", n.store.CountReadErrors)
 	n.metrics.addCounter("bivane_scrubbed_bytes_total", "Stored bytes whose checksums the scrub has verified.", n.store.CountScrubbedBytes)
 	return n.checkStoredIdentity()
@@ -60,10 +63,9 @@ func (n *node) endBootOnDamage(run func()) {
 	}
 }
 
-// waitForDiskSpace leaves only the admin port open, so that peers and clients fail over at once.
+// waitForDiskSpace returns when requiredBytes are free. Only the admin port is open meanwhile.
 func (n *node) waitForDiskSpace(ctx context.Context, requiredBytes uint64) {
 	n.state.readinessRefusal.Store(refusalDiskFull)
-	n.peerListener.Close()
 	for ctx.Err() == nil {
 		time.Sleep(diskFullPollInterval)
 		if usage, err := n.platform.FS.GetDiskUsage(n.config.DataDirectory); err != nil || usage.AvailBytes >= requiredBytes {

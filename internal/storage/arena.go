@@ -1,5 +1,7 @@
 package storage
 
+import "slices"
+
 const (
 	chunkBytes = 256 << 10
 	// minChunkBytes is the size of an arena's first chunk. Later chunks grow to chunkBytes.
@@ -13,8 +15,6 @@ type address uint64
 type arena struct {
 	chunks    [][]byte
 	byteCount int
-	// end is above the address of every record so far, and not above that of any later one.
-	end address
 }
 
 func (a *arena) addRecord(r record) address {
@@ -26,8 +26,15 @@ func (a *arena) addRecord(r record) address {
 	offset := len(a.chunks[last])
 	a.chunks[last] = appendRecord(a.chunks[last], r)
 	a.byteCount += len(a.chunks[last]) - offset
-	a.end = address(last)<<32 | address(len(a.chunks[last]))
 	return address(last)<<32 | address(offset)
+}
+
+// adoptChunk adds encoded records without a copy, and returns the address of the first.
+func (a *arena) adoptChunk(records []byte) address {
+	start := address(len(a.chunks)) << 32
+	a.chunks = append(a.chunks, slices.Clip(records))
+	a.byteCount += len(records)
+	return start
 }
 
 // getBytes returns the chunk from at on.

@@ -45,11 +45,13 @@ func (m *memtable) countBytes() int {
 }
 
 // applyRecord copies r.
-func (m *memtable) applyRecord(r record) {
-	at := m.addRecord(r)
+func (m *memtable) applyRecord(r record) { m.applyStoredRecord(m.addRecord(r)) }
+
+// applyStoredRecord takes a record that the arena has. Its address is above those of all earlier ones.
+func (m *memtable) applyStoredRecord(at address) {
+	r := m.getRecord(at)
 	if r.kind == kindDeleteRange {
-		stored := m.getRecord(at)
-		m.deleteRange(disk.KeyRange{Start: stored.key, End: stored.value})
+		m.deleteRange(disk.KeyRange{Start: r.key, End: r.value})
 		return
 	}
 	m.unindexedKeys.addKey(r.key)

@@ -17,6 +17,9 @@ const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
 	DefaultCacheBytes  = 16 << 20
 	defaultMemoryBytes = 896 << 20
+	// startCacheBytes bounds the block cache until the first Commit. A start reads each block once, and on a virtual machine
+	// the first use of a page can cost far more than its read.
+	startCacheBytes = 4 << 20
 	// pebbleMemtableBytes is small because only the eraser writes to Pebble's memtable.
 	pebbleMemtableBytes = 64 << 10
 	bloomBitsPerKey     = 10

@@ -83,13 +83,13 @@ func (s segment) readMemtable(fs vfs.FS, directory string) (replayedSegment, err
 	table, offset := newMemtable(), 0
 	for records := s.decodeFrame(data, 0); records != nil; records = s.decodeFrame(data, offset) {
 		offset += frameHeaderBytes + len(records)
-		for len(records) > 0 {
-			var r record
-			r, records = decodeRecord(records)
+		for at := table.adoptChunk(records); len(records) > 0; {
+			r, rest := decodeRecord(records)
 			if r.kind == kindSeal {
 				return replayedSegment{s, table, offset, true}, nil
 			}
-			table.applyRecord(r)
+			table.applyStoredRecord(at)
+			at, records = at+address(len(records)-len(rest)), rest
 		}
 	}
 	for laterOffset := offset + 1; laterOffset < len(data); laterOffset++ {

@@ -84,6 +84,8 @@ type Store struct {
 	// isCommitBlocked is set while Commit waits for a flush.
 	isCommitBlocked atomic.Bool
 
+	// growCache lifts the limit of startCacheBytes.
+	growCache func()
 	// opened is closed when Open succeeds.
 	opened         chan struct{}
 	draining       <-chan struct{}
@@ -122,6 +124,7 @@ func Open(config Config) (*Store, error) {
 	}
 	// Pebble holds its own reference.
 	defer s.cache.Unref()
+	s.growCache = sync.OnceFunc(s.cache.Reserve(int(max(0, config.CacheBytes-startCacheBytes))))
 	ctx, cancel := context.WithCancel(context.Background())
 	s.opened, s.draining, s.stopGoroutines = make(chan struct{}), ctx.Done(), cancel
 	s.compactions = &compactionLimitFS{FS: s.checksums, directory: config.Directory, space: space, draining: s.draining, logger: config.Logger}
@@ -237,6 +240,7 @@ func (s *Store) addWrite(kind recordKind, key, value []byte) {
 
 // Commit implements host.Store. It blocks only while the store's share of Config.MemoryBytes waits for the disk.
 func (s *Store) Commit(syncID uint64) {
+	s.growCache()
 	s.fail.check(s.base.closeSpareIterator())
 	s.releaseFlushedMemtables()
 	if len(s.erasures.running) > 0 {

@@ -249,3 +249,24 @@ func TestDividedFlushKeepsEveryWriteAndDeletion(t *testing.T) {
 	}
 	require.Equal(t, []int{310, 300, 300, 300, 300, 310}, counts)
 }
+
+func TestReadsBeforeTheFirstCommitDoNotFillTheCache(t *testing.T) {
+	const cacheBytes, valueCount, valueBytes = 64 << 20, 4096, 4 << 10
+	fs := vfs.NewMem()
+	s := openSizedStore(t, fs, cacheBytes)
+	for index := range valueCount {
+		s.Set(fmt.Appendf(nil, "k%04d", index), make([]byte, valueBytes))
+	}
+	s.Commit(0)
+	require.NoError(t, s.Close())
+
+	s = openSizedStore(t, fs, cacheBytes)
+	defer s.Close()
+	measureCacheAfterScan := func() int64 {
+		s.Scan([]byte("k"), []byte("l"), func(_, _ []byte) bool { return true })
+		return s.Metrics().BlockCache.Size
+	}
+	require.Less(t, measureCacheAfterScan(), int64(valueCount*valueBytes/2))
+	s.Commit(0)
+	require.GreaterOrEqual(t, measureCacheAfterScan(), int64(valueCount*valueBytes))
+}

@@ -23,4 +23,4 @@ A starting node refuses connections until its store is open.
 
 ## Test
 
-`TestClientPortIsClosedWhileTheStoreOpens` in `internal/gateway/endtoend`.
+`TestClientAndPeerPortsAreClosedWhileTheStoreOpens` in `internal/gateway/endtoend`.

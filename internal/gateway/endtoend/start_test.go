@@ -46,7 +46,7 @@ func TestStartingNodeWithSlowClockAcceptsNoExpiredToken(t *testing.T) {
 	t.Fatal("the node has not reported the token as expired")
 }
 
-func TestClientPortIsClosedWhileTheStoreOpens(t *testing.T) {
+func TestClientAndPeerPortsAreClosedWhileTheStoreOpens(t *testing.T) {
 	cluster := launchertest.Start(t, launcher.Config{Map: launchertest.SelectSites(t, 3)})
 	node := cluster.Nodes()[0]
 	require.NoError(t, cluster.AddFault(t.Context(), "disk", emulation.Fault{Nodes: []string{node.Name}, SyncDelay: testTimeout}))
@@ -55,6 +55,8 @@ func TestClientPortIsClosedWhileTheStoreOpens(t *testing.T) {
 		err := node.Admin().Call(t.Context(), http.MethodGet, admin.PathReady, nil, nil)
 		return err != nil && strings.Contains(err.Error(), "the node is starting")
 	}, testTimeout, 20*time.Millisecond)
-	_, err := net.Dial("tcp", strings.TrimPrefix(node.ClientURL, "http://"))
-	require.ErrorIs(t, err, syscall.ECONNREFUSED)
+	for _, address := range []string{strings.TrimPrefix(node.ClientURL, "http://"), node.PeerAddress()} {
+		_, err := net.Dial("tcp", address)
+		require.ErrorIs(t, err, syscall.ECONNREFUSED, address)
+	}
 }

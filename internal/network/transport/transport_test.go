@@ -104,7 +104,7 @@ func startEndpoint(t testing.TB, directory, name string) *endpoint {
 		Now: func() time.Duration { return time.Duration(e.loopTime.Load()) },
 	})
 	e.Transport = transport.New(transport.Config{
-		Listener: nonblocking.Listener{Listener: listener}, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
+		Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
 		MaxInboundHandshakes: 2048, MaxConnections: maxConnections,
 		Now: func() time.Duration { return time.Second + time.Duration(e.elapsed.Add(e.clockStep.Load())) },
 		LookupHost: func(ctx context.Context, name string) ([]string, error) {
@@ -129,7 +129,7 @@ func startEndpoint(t testing.TB, directory, name string) *endpoint {
 		},
 		Admission: e.admission,
 	})
-	e.Start(e)
+	e.Start(nonblocking.Listener{Listener: listener}, e)
 	t.Cleanup(e.Shutdown)
 	return e
 }
