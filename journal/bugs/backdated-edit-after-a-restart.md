@@ -10,3 +10,20 @@ The first guess was a step of the node's own clock before that comparison. That 
 
 Letting the audit accept equal times was rejected in review, because it hid this bug. A node now takes an earlier time only if two voters agree on it (`TestRestartedOwnerIgnoresTheSlowClockOfOneVoter`).
 The price is that a node which starts with a fast clock, and hears only one voter, gives edits its own time until the comparison.
+
+## The second fix
+
+A model that had not written the first fix attacked it, and four of the six cases of `TestFirstEditAfterAStartWithAWrongClockHasTheTimeOfThePeers` failed:
+
+- A node that started with a slow clock was never corrected before its first comparison. Its edits of the first 5 s got their predecessors' times, so a restore to the time before a mistake could include the mistake.
+- A node that started with a fast clock, and had one distant voter, ordered an edit before that voter had answered. Every edit of the next 24 hours then kept that time.
+
+| option | result |
+|---|---|
+| Ask the first four sites at their first RTT sample, and take the majority's time | The distant voter still failed: its recovery report is that sample. |
+| Ask when the connection is established | The same. The recovery query travels with the hello, so its answer is one round trip ahead. |
+| **Put the time in the hello** | Chosen. All cases pass, no message is added, and the query of each voter is deleted. |
+
+A node that has reached only one other site cannot tell whose clock is wrong, and keeps its own until it reaches a second.
+
+The first fix had also swapped the restart and the step in `TestOwnerWithAFastClockGivesEditsTheTimeOfItsPeers`. The new order is the harder one, and the test now has both.

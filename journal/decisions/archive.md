@@ -31,7 +31,7 @@ A snapshot erased the edits that it replaced, with their authors. A backup file 
 | | Wake 16 a second, behind live uploads, and let archivers refuse them (chosen) | In one run on shared cores, three nodes with 24,000 documents uploaded 27 a second, for 0.05 cores each. A node with 165,000 needs three to five hours. The pass samples at random, so it needs no cursor and failing documents starve no others |
 | An owner with a fast clock | Let times decrease | Breaks the binary search by time, and the objects' names |
 | | Compare with four sites, on a timer | Fixes a step. A node that booted with the wrong time won an election before the farthest site had answered |
-| | The same, and until then take an earlier time [on which two voters agree](../bugs/backdated-edit-after-a-restart.md) (chosen) | The query precedes the request for the vote on the same link. A node with a right clock sends nothing after its first comparison |
+| | The same, and until then take [the majority's time in the first hellos](../bugs/backdated-edit-after-a-restart.md#the-second-fix) (chosen) | A hello precedes its sender's vote. A node with a right clock sends nothing after its first comparison |
 
 ## Failures
 

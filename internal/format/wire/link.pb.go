@@ -389,8 +389,10 @@ type Hello struct {
 	DiskPressure uint32 `protobuf:"varint,300,opt,name=disk_pressure,json=diskPressure,proto3" json:"disk_pressure,omitempty"`
 	// That of the boot entry which node, start_count and boot_id describe, until a frame is acknowledged.
 	BootSignature *Signature `protobuf:"bytes,520,opt,name=boot_signature,json=bootSignature,proto3" json:"boot_signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender's wall time. Release 0.3.0 sends none.
+	UnixMilliseconds int64 `protobuf:"varint,760,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -584,6 +586,13 @@ func (x *Hello) GetBootSignature() *Signature {
 	return nil
 }
 
+func (x *Hello) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
+}
+
 // BulkAcknowledgement acknowledges a frame of a bulk connection. The control connection carries
 // it, where it cannot wait behind a large frame.
 type BulkAcknowledgement struct {
@@ -674,7 +683,7 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\x12claimed_cluster_id\x18\x02 \x01(\x06R\x10claimedClusterId\x12,\n" +
 	"\x12receiver_is_member\x18\x03 \x01(\bR\x10receiverIsMember\x122\n" +
 	"\x05entry\x18\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05entry\x12+\n" +
-	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\xc9\x06\n" +
+	"\x11successor_running\x18\x05 \x01(\bR\x10successorRunning\"\xf7\x06\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12(\n" +
 	"\x04node\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\x04node\x12\x17\n" +
@@ -704,7 +713,8 @@ const file_bivane_wire_v1_link_proto_rawDesc = "" +
 	"\x13min_cluster_version\x18\x14 \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x15 \x01(\rR\x11maxClusterVersion\x12$\n" +
 	"\rdisk_pressure\x18\xac\x02 \x01(\rR\fdiskPressure\x12A\n" +
-	"\x0eboot_signature\x18\x88\x04 \x01(\v2\x19.bivane.wire.v1.SignatureR\rbootSignature\"A\n" +
+	"\x0eboot_signature\x18\x88\x04 \x01(\v2\x19.bivane.wire.v1.SignatureR\rbootSignature\x12,\n" +
+	"\x11unix_milliseconds\x18\xf8\x05 \x01(\x03R\x10unixMilliseconds\"A\n" +
 	"\x13BulkAcknowledgement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-github.com/bivane/fabric/internal/format/wireb\x06proto3"

@@ -136,6 +136,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.MaxClusterVersion = m.MaxClusterVersion
 	r.DiskPressure = m.DiskPressure
 	r.BootSignature = m.BootSignature.CloneVT()
+	r.UnixMilliseconds = m.UnixMilliseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -497,6 +498,13 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnixMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMilliseconds))
+		i--
+		dAtA[i] = 0x2f
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.BootSignature != nil {
 		size, err := m.BootSignature.MarshalToSizedBufferVT(dAtA[:i])
@@ -925,6 +933,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.BootSignature != nil {
 		l = m.BootSignature.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnixMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2229,6 +2240,25 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 760:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMilliseconds", wireType)
+			}
+			m.UnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

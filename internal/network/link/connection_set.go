@@ -39,6 +39,9 @@ func (s *connectionSet) establishConnection(c *connection, hello *wire.Hello) {
 	}
 	p.applyState(c, hello)
 	c.finishSeedDial(p, nil)
+	if m.OnHello != nil {
+		m.OnHello(hello)
+	}
 }
 
 // adoptControl takes a newly established control connection into use, unless a better one exists.

@@ -18,6 +18,7 @@ func (c *connection) buildHello() *wire.Hello {
 		StateVersion: m.self.boot.stateVersion, StartCount: m.localBoot.bootEntry.Version, Inquiry: c.kind == kindInquiry,
 		DomainPredatesUpgrade: m.joiner.HasUpgradedDomain(), Stopping: m.self.boot.isStopping, DiskPressure: uint32(m.self.diskPressure),
 		MinClusterVersion: uint32(version.MinCluster), MaxClusterVersion: uint32(m.env.GetMaxClusterVersion()),
+		UnixMilliseconds: m.env.Clock.WallTime().UnixMilli(),
 	}
 	if c.sent.acknowledgedNumber == 0 {
 		hello.BootSignature = m.localBoot.bootEntry.Signature

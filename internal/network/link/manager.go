@@ -50,6 +50,8 @@ type Manager struct {
 	revocations      *clusterstate.Table
 	// OnRevocations receives the entries that each merge into Revocations has changed.
 	OnRevocations func(changed []*wire.ClusterEntry)
+	// OnHello, unless it is nil, receives the hello of each newly established connection, before its messages.
+	OnHello func(hello *wire.Hello)
 
 	self *Peer
 	// peers and peersByName have the same peers, and never lose one.

@@ -14,26 +14,41 @@ const (
 	maxDrift      = time.Second
 )
 
-// Agreement sets host.Clock.AgreedTime. It sends messages only until a comparison has had a full sample, and while the wall time differs.
-type Agreement struct {
+type agreement struct {
 	env           *host.Environment
 	links         *link.Manager
 	hasFullSample func() bool
 	isConfirmed   bool
-	// queriedPeers is nil after the first comparison.
-	queriedPeers map[*link.Peer]bool
-	// earlierStarts has, for each queried voter whose clock is behind, its time when this node's monotonic clock was 0.
-	earlierStarts []time.Time
+	// A start is a clock's time when this node's monotonic clock was 0. helloStarts has those of sampledSites, which begins with this node's site.
+	ownStart     time.Time
+	helloStarts  []time.Time
+	sampledSites []string
 }
 
-// NewAgreement takes the node's HasFullSample.
-func NewAgreement(env *host.Environment, links *link.Manager, hasFullSample func() bool) *Agreement {
-	a := &Agreement{env: env, links: links, hasFullSample: hasFullSample, queriedPeers: map[*link.Peer]bool{}}
+// StartAgreement keeps host.Clock.AgreedTime at the time of a majority of sites. It takes the node's HasFullSample.
+// It sends messages only until a comparison has had a full sample, and while the wall time differs.
+func StartAgreement(env *host.Environment, links *link.Manager, hasFullSample func() bool) {
+	a := &agreement{
+		env: env, links: links, hasFullSample: hasFullSample,
+		ownStart: env.Clock.AgreedTime().Add(-env.Clock.Now()), sampledSites: []string{env.Self.Site},
+	}
+	links.OnHello = a.addHello
 	env.Clock.Schedule(checkInterval, a.compareClocks)
-	return a
 }
 
-func (a *Agreement) compareClocks() {
+// addHello corrects the time before the first comparison. A hello precedes its sender's votes and recovery reports, so an owner
+// that has heard from both other members has a majority's time for its first edit.
+func (a *agreement) addHello(hello *wire.Hello) {
+	if hello.UnixMilliseconds == 0 || len(a.helloStarts) == sampleSize || slices.Contains(a.sampledSites, hello.Node.Site) {
+		return
+	}
+	clock := a.env.Clock
+	a.sampledSites = append(a.sampledSites, hello.Node.Site)
+	a.helloStarts = append(a.helloStarts, time.UnixMilli(hello.UnixMilliseconds).Add(-clock.Now()))
+	clock.SetAgreedTime(a.ownStart.Add(clock.Now() + findMajorityOffset(a.ownStart, a.helloStarts)))
+}
+
+func (a *agreement) compareClocks() {
 	clock := a.env.Clock
 	clock.Schedule(checkInterval, a.compareClocks)
 	if a.isConfirmed && clock.WallTime().Sub(clock.AgreedTime()).Abs() <= maxDrift {
@@ -41,32 +56,7 @@ func (a *Agreement) compareClocks() {
 	}
 	isFullSample := a.hasFullSample()
 	MeasureOffset(a.env, a.links, func(offset time.Duration) {
-		a.isConfirmed, a.queriedPeers, a.earlierStarts = isFullSample, nil, nil
+		a.isConfirmed, a.links.OnHello = isFullSample, nil
 		clock.SetAgreedTime(clock.WallTime().Add(offset))
 	})
-}
-
-// QueryVoter precedes the handling of a Raft message, so the answer arrives no later than the vote of peer. Until the first
-// comparison the node takes an earlier time on which two voters agree. One alone may have the wrong clock itself.
-func (a *Agreement) QueryVoter(peer *link.Peer) {
-	if a.queriedPeers == nil || a.queriedPeers[peer] {
-		return
-	}
-	a.queriedPeers[peer] = true
-	peer.Call(newReading(a.env), callTimeout, func(reply *wire.Message, err error) {
-		peerTime := time.UnixMilli(reply.GetWallTime().GetUnixMilliseconds())
-		if err != nil {
-			delete(a.queriedPeers, peer)
-		} else if a.queriedPeers != nil && a.env.Clock.AgreedTime().Sub(peerTime) > maxSkew {
-			a.addEarlierTime(peerTime)
-		}
-	})
-}
-
-func (a *Agreement) addEarlierTime(peerTime time.Time) {
-	start := peerTime.Add(-a.env.Clock.Now())
-	if slices.ContainsFunc(a.earlierStarts, func(other time.Time) bool { return other.Sub(start).Abs() <= maxSkew }) {
-		a.env.Clock.SetAgreedTime(peerTime)
-	}
-	a.earlierStarts = append(a.earlierStarts, start)
 }

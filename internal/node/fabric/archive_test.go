@@ -619,16 +619,19 @@ func TestHistoryAndRestoreMatchTheEditsUnderFaults(t *testing.T) {
 }
 
 func TestOwnerWithAFastClockGivesEditsTheTimeOfItsPeers(t *testing.T) {
-	for name, restarts := range map[string]bool{"step": false, "boot": true} {
+	for _, name := range []string{"step", "boot", "step after a boot"} {
 		t.Run(name, func(t *testing.T) {
 			c := newArchivingCluster(t, longRetention)
 			c.appendEdits(0, 1, "a")
 			for _, node := range c.getSiteNodes(0) {
-				node.SetClockOffset(24 * time.Hour)
-				if restarts {
+				if name == "boot" {
+					node.SetClockOffset(24 * time.Hour)
+				}
+				if name != "step" {
 					node.Crash()
 					node.Start()
 				}
+				node.SetClockOffset(24 * time.Hour)
 			}
 			for seq := uint64(2); seq <= 20; seq++ {
 				c.appendEdits(0, seq, "b")

@@ -104,30 +104,29 @@ type Fabric struct {
 	env    *host.Environment
 	config Config
 
-	links          *link.Manager
-	overlay        *overlay.Overlay
-	membership     *membership.Membership
-	revocations    *revocation.Registry
-	engine         *replication.Engine
-	recovery       *recovery.Recovery
-	migrator       *migration.Migrator
-	router         *routing.Router
-	sessions       *session.Manager
-	names          *naming.Generator
-	placer         *placement.Placer
-	offload        *offload.Controller
-	directory      *directory.Directory
-	repairer       *repair.Repairer
-	initializer    *bootstrap.Initializer
-	upgrade        *upgrade.Barrier
-	maintenance    *maintenance.Executor
-	operations     *operations.Manager
-	duties         *duty.Scheduler
-	clockAgreement *peerclock.Agreement
-	standbys       *standby.Watcher
-	querier        *listing.Querier
-	summaries      *listing.Server
-	archive        *archive.Archive
+	links       *link.Manager
+	overlay     *overlay.Overlay
+	membership  *membership.Membership
+	revocations *revocation.Registry
+	engine      *replication.Engine
+	recovery    *recovery.Recovery
+	migrator    *migration.Migrator
+	router      *routing.Router
+	sessions    *session.Manager
+	names       *naming.Generator
+	placer      *placement.Placer
+	offload     *offload.Controller
+	directory   *directory.Directory
+	repairer    *repair.Repairer
+	initializer *bootstrap.Initializer
+	upgrade     *upgrade.Barrier
+	maintenance *maintenance.Executor
+	operations  *operations.Manager
+	duties      *duty.Scheduler
+	standbys    *standby.Watcher
+	querier     *listing.Querier
+	summaries   *listing.Server
+	archive     *archive.Archive
 
 	// health is the state of each peer that the protocol packages last heard of.
 	health        map[*link.Peer]peerHealth
@@ -200,7 +199,7 @@ func New(env *host.Environment, config Config) *Fabric {
 		Env: env, Links: f.links, Registry: archives, Membership: f.membership, Engine: f.engine, Duties: f.duties, Service: f.sessions,
 		ReadHomeShard: f.directory.ReadHomeShard,
 	}, config.Archive)
-	f.clockAgreement = peerclock.NewAgreement(env, f.links, f.HasFullClockSample)
+	peerclock.StartAgreement(env, f.links, f.HasFullClockSample)
 	f.initializer.Resume()
 	f.directory.FindForgottenReplicas(config.InitialShards)
 	f.directory.FollowRevivals(f.recovery.ResumeSurveys)

@@ -12,7 +12,6 @@ import (
 func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
-		w.clockAgreement.QueryVoter(from)
 		w.engine.HandleRaftMessage(from, message.Key, body.Raft)
 	case *wire.Message_Request:
 		w.router.HandleRequest(from, message)
