@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -26,6 +27,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/gateway/yjs/hocuspocus"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
+	"github.com/bivane/fabric/internal/gateway/yjs/proxy"
 	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -40,7 +42,6 @@ const (
 const (
 	documentsPrefix = "/v1/docs/"
 	yjsPrefix       = "/yjs/"
-	hocuspocusPath  = "/hocuspocus"
 	socketPath      = "/v1/ws"
 	sitesPath       = "/v1/sites"
 	changesPath     = "/v1/changes"
@@ -77,6 +78,8 @@ type Config struct {
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
 	YjsQueue       *pending.Queue
+	// ProxyNetwork may be nil if no document has a residency.
+	ProxyNetwork proxy.Network
 	// ClusterVersion is closed if it is nil.
 	ClusterVersion *version.Gate
 }
@@ -114,14 +117,15 @@ func New(config Config) (*Gateway, error) {
 		Service: config.Service, Gate: config.Gate, CheckHealth: g.checkHealth, Logger: config.Logger, Registerer: config.Registerer,
 		RetryTimeout: config.YjsLimits.WithDefaults().RetryTimeout,
 	})
+	dialer := &proxy.Dialer{Network: config.ProxyNetwork, Gate: config.Gate}
 	g.yjs = room.New(room.Config{
 		Service: config.Service, Verifier: config.Verifier, Gate: config.Gate, Hub: g.hub, CheckHealth: g.checkHealth,
 		CountError: countError, Logger: config.Logger, Registerer: config.Registerer, Limits: config.YjsLimits,
 		MaxConnections: cmp.Or(config.Limits.MaxConnections, socket.DefaultMaxConnections),
-		Queue:          config.YjsQueue, Compaction: g.compaction, ClusterVersion: config.ClusterVersion,
+		Queue:          config.YjsQueue, Compaction: g.compaction, Proxy: dialer, ClusterVersion: config.ClusterVersion,
 	})
 	g.yjs.StartReleaser()
-	g.hocuspocus = hocuspocus.New(hocuspocus.Config{Rooms: g.yjs, Hub: g.hub, Gate: config.Gate, CheckHealth: g.checkHealth, CountError: countError})
+	g.hocuspocus = hocuspocus.New(hocuspocus.Config{Rooms: g.yjs, Proxy: dialer, Hub: g.hub, Gate: config.Gate, CheckHealth: g.checkHealth, CountError: countError})
 	downloads := download.Source{Service: config.Service, Gate: config.Gate, ClusterVersion: config.ClusterVersion}
 	g.documents = httpapi.New(httpapi.Config{
 		Yjs: g.compaction, Service: g.compaction.ClientService(), Verifier: config.Verifier, Gate: config.Gate, CountError: countError,
@@ -149,6 +153,17 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 	g.shuttingDown.Store(true)
 	defer g.compaction.Shutdown(ctx, g.yjs.Shutdown)
 	return g.hub.Shutdown(ctx)
+}
+
+// ServeTunnel serves a Yjs WebSocket that another node proxies, and does not block. That node has checked the client's origin.
+func (g *Gateway) ServeTunnel(tunnel net.Conn) {
+	proxy.ServeTunnel(tunnel, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isYjsHandshake(r) || r.URL.Path == hocuspocus.Path {
+			g.routeRequest(w, r)
+		} else {
+			problem.Write(w, protocol.NewError(protocol.CodeUnknownEndpoint, "a tunnel carries only Yjs WebSockets"))
+		}
+	}))
 }
 
 // WaitForHandovers follows Shutdown. It returns when Config.YjsQueue has every unstored y-websocket update, or when ctx ends.
@@ -184,7 +199,7 @@ func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 		g.documents.ServeDocument(w, r, path[len(documentsPrefix):])
 	case strings.HasPrefix(path, yjsPrefix):
 		g.serveYjsDocument(w, r, path[len(yjsPrefix):])
-	case strings.TrimSuffix(path, "/") == hocuspocusPath:
+	case strings.TrimSuffix(path, "/") == hocuspocus.Path:
 		g.native.EvictStandby()
 		g.hocuspocus.ServeHTTP(w, r)
 	case path != socketPath && path != sitesPath:

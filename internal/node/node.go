@@ -280,7 +280,7 @@ func (n *node) endTurn() {
 func (n *node) buildTransportConfig() transport.Config {
 	return transport.Config{
 		Credentials: n.secrets.credentials,
-		Now:         n.loop.Now, Logger: n.logger, Admission: n.loop.Admission(),
+		Now:         n.loop.Now, Logger: n.logger, Admission: n.loop.Admission(), OnTunnel: n.acceptTunnel,
 		Dial: n.platform.Dial, LookupHost: n.platform.LookupHost, MaxInboundHandshakes: n.descriptors.peerHandshakes,
 		MaxConnections: n.descriptors.peerConnections + n.descriptors.clientConnections,
 	}
@@ -303,7 +303,6 @@ func (n *node) buildFabricConfig() fabric.Config {
 		MaxReplicas:            n.config.MaxReplicas,
 		UpgradeNodes:           n.config.UpgradeNodes,
 		Archive:                n.archive,
-		QueueUpdates:           n.queueForwardedUpdates,
 	}
 }
 
@@ -324,7 +323,7 @@ func (n *node) startGateway(context.Context) error {
 		IsRecovering:     func() bool { return n.state.readinessRefusal.Load() == refusalRecovering },
 		Verifier:         n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
 		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},
-		Logger: n.logger, Registerer: n.metrics.registry, YjsQueue: queue, ClusterVersion: &n.env.ClusterVersion,
+		Logger: n.logger, Registerer: n.metrics.registry, YjsQueue: queue, ProxyNetwork: proxyNetwork{n}, ClusterVersion: &n.env.ClusterVersion,
 	})
 	if err != nil {
 		return fmt.Errorf("allowed_origins: %w", err)

@@ -81,7 +81,7 @@ func (n *node) getYjsUpdatesPath() string {
 }
 
 func (n *node) openYjsQueue() (*pending.Queue, error) {
-	queue, err := pending.Open(n.storeCtx, pending.Config{Store: queueStore{n}, Gate: n.gate, Now: time.Now, Logger: n.logger, Residency: queueResidency{n}})
+	queue, err := pending.Open(n.storeCtx, pending.Config{Store: queueStore{n}, Gate: n.gate, Now: time.Now, Logger: n.logger})
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +146,7 @@ func (n *node) saveYjsUpdates() {
 	queue := n.yjsQueue.Load()
 	all := queue.TakeSnapshot(pending.ScopeAll)
 	if all.ForeignCount > 0 {
-		n.logger.Error("unstored y-websocket updates are lost, because no node with their document's label is available", "connection_count", all.ForeignCount)
+		n.logger.Error("unstored y-websocket updates are lost, because this node lacks their document's label", "connection_count", all.ForeignCount)
 	}
 	if n.hasSavedYjsFile || all.CountEntries() == 0 {
 		return

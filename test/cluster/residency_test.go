@@ -77,6 +77,22 @@ func (r *regions) locateDocument(id string) (found residentLocation) {
 	return found
 }
 
+// findRoomHost returns the one node that has a Yjs room, and requires that it has the label.
+func (r *regions) findRoomHost(excluded ...*launcher.Node) *launcher.Node {
+	r.t.Helper()
+	running := slices.DeleteFunc(slices.Concat(r.america, r.europe), func(node *launcher.Node) bool { return slices.Contains(excluded, node) })
+	require.NoError(r.t, waitForMetric("bivane_yjs_documents", running, func(sum int) bool { return sum == 1 }))
+	found := running[slices.IndexFunc(running, func(node *launcher.Node) (hasRoom bool) {
+		require.NoError(r.t, waitForMetric("bivane_yjs_documents", []*launcher.Node{node}, func(sum int) bool {
+			hasRoom = sum > 0
+			return true
+		}))
+		return hasRoom
+	})]
+	require.True(r.t, slices.Contains(r.europe, found), "node %s has the room", found.Name)
+	return found
+}
+
 func TestResidentContentReachesNoOtherDisk(t *testing.T) {
 	archiveDirectory := t.TempDir()
 	r := startRegions(t, launcher.Config{ArchiveURL: "file://" + archiveDirectory, ArchiveInterval: time.Second})
@@ -179,15 +195,20 @@ func TestQueuedUpdateOfAResidentDocumentSurvivesItsGatewayElsewhere(t *testing.T
 	}
 	// Without a quorum, only a queue can keep the updates.
 	var paused []*launcher.Node
-	for _, replica := range r.locateDocument("notes").Replicas[:2] {
-		paused = append(paused, r.europe[slices.IndexFunc(r.europe, func(node *launcher.Node) bool { return node.Site == replica.Site })])
-		require.NoError(t, paused[len(paused)-1].Pause())
+	roomHost := r.findRoomHost()
+	for _, replica := range r.locateDocument("notes").Replicas {
+		if replica.Site != roomHost.Site && len(paused) < 2 {
+			paused = append(paused, r.europe[slices.IndexFunc(r.europe, func(node *launcher.Node) bool { return node.Site == replica.Site })])
+		}
+	}
+	for _, node := range paused {
+		require.NoError(t, node.Pause())
 	}
 	for index, socket := range sockets {
 		text := fmt.Sprint(r.secret, strings.Repeat("x", index*6<<20))
 		writeBeforeSync(t, socket, yjs.StateVector{1: 3}, yjstest.EncodeInsertion(2+index, 0, text))
 		socket.SetReadLimit(-1)
-		_ = socket.Close(websocket.StatusNormalClosure, "") // Its timeout is shorter than that of an attempt at a paused node.
+		require.NoError(t, socket.Close(websocket.StatusNormalClosure, ""))
 	}
 	running := slices.DeleteFunc(slices.Clone(r.europe), func(node *launcher.Node) bool { return slices.Contains(paused, node) })
 	require.NoError(t, waitForMetric("bivane_yjs_queued_connections", running, func(sum int) bool { return sum >= len(sockets) }))
@@ -200,5 +221,47 @@ func TestQueuedUpdateOfAResidentDocumentSurvivesItsGatewayElsewhere(t *testing.T
 		assert.GreaterOrEqual(c, strings.Count(content, r.secret), len(sockets))
 		assert.Greater(c, len(content), 6<<20)
 	})
+	r.requireSecretInEurope()
+}
+
+func TestProxiedClientLeavesARoomHostThatFailsOrIsRevoked(t *testing.T) {
+	r := startRegions(t, launcher.Config{})
+	retryRequest(t, http.MethodPatch, r.europe[0].ClientURL+"/yjs/notes?residency=europe", string(yjstest.EncodeInsertion(1, 0, r.secret)), nil)
+	connectClient := func(gateway *launcher.Node) (socket *websocket.Conn) {
+		waitUntil(t, func(c *assert.CollectT) {
+			var err error
+			socket, _, err = websocket.Dial(t.Context(), gateway.ClientURL+"/yjs/notes", nil)
+			require.NoError(c, err)
+			writeBeforeSync(t, socket, yjs.StateVector{}, new(yjs.Update).Encode())
+			for data := []byte(nil); !bytes.Contains(data, []byte(r.secret)); require.NoError(c, err) {
+				_, data, err = socket.Read(t.Context())
+			}
+		})
+		return socket
+	}
+	expectClose := func(socket *websocket.Conn) {
+		var err error
+		for err == nil {
+			_, _, err = socket.Read(t.Context())
+		}
+		require.Equal(t, websocket.StatusTryAgainLater, websocket.CloseStatus(err), err)
+	}
+	socket, paused := connectClient(r.america[0]), r.findRoomHost()
+	require.NoError(t, paused.Pause())
+	expectClose(socket)
+	socket = connectClient(r.america[0])
+	roomHost := r.findRoomHost(paused)
+	require.NoError(t, paused.Resume())
+
+	// The room's node ends the tunnel although the revoked node is not running, as it would for one that ignores its revocation.
+	require.NoError(t, r.america[0].Pause())
+	requireSuccess(t, "", "cert", "revoke", r.america[0].Name, "--admin-url", roomHost.AdminURL, "--token", r.Token())
+	require.NoError(t, waitForMetric("bivane_gateway_connections", []*launcher.Node{roomHost}, func(sum int) bool { return sum == 0 }))
+	require.NoError(t, r.america[0].Resume())
+	_ = socket.CloseNow()
+
+	socket = connectClient(r.america[1])
+	require.NoError(t, socket.Close(websocket.StatusNormalClosure, ""))
+	require.NoError(t, waitForMetric("bivane_yjs_proxied_connections", r.america[1:], func(sum int) bool { return sum == 0 }))
 	r.requireSecretInEurope()
 }

@@ -484,15 +484,6 @@ func (m *Message_ArchiveResult) CloneVT() isMessage_Body {
 	return r
 }
 
-func (m *Message_ForwardedUpdates) CloneVT() isMessage_Body {
-	if m == nil {
-		return (*Message_ForwardedUpdates)(nil)
-	}
-	r := new(Message_ForwardedUpdates)
-	r.ForwardedUpdates = m.ForwardedUpdates.CloneVT()
-	return r
-}
-
 func (m *Routed) CloneVT() *Routed {
 	if m == nil {
 		return (*Routed)(nil)
@@ -1651,27 +1642,6 @@ func (m *Message_ClosedStepResult) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Message_ForwardedUpdates) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Message_ForwardedUpdates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.ForwardedUpdates != nil {
-		size, err := m.ForwardedUpdates.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1f
-		i--
-		dAtA[i] = 0xa2
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Message_Revocation) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2695,18 +2665,6 @@ func (m *Message_ClosedStepResult) SizeVT() (n int) {
 	_ = l
 	if m.ClosedStepResult != nil {
 		l = m.ClosedStepResult.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Message_ForwardedUpdates) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ForwardedUpdates != nil {
-		l = m.ForwardedUpdates.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4889,47 +4847,6 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_ClosedStepResult{ClosedStepResult: v}
-			}
-			iNdEx = postIndex
-		case 500:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForwardedUpdates", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Body.(*Message_ForwardedUpdates); ok {
-				if err := oneof.ForwardedUpdates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &ForwardedUpdates{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &Message_ForwardedUpdates{ForwardedUpdates: v}
 			}
 			iNdEx = postIndex
 		case 520:

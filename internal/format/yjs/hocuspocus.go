@@ -62,6 +62,18 @@ func ParseHocuspocusMessage(data []byte) (message HocuspocusMessage, err error) 
 	return message, nil
 }
 
+// SplitHocuspocusOutput divides a server's message. denial is the reason of a MessageDenied, and otherwise nil. All are nil without an address.
+func SplitHocuspocusOutput(data []byte) (address, body, denial []byte) {
+	d := decoder{data: data}
+	if address = d.readBytes(); d.err != nil {
+		return nil, nil, nil
+	}
+	if body = data[d.offset:]; d.readUint() == protocolAuth && d.readUint() == hocuspocusDenied {
+		denial = d.readBytes()
+	}
+	return address, body, denial
+}
+
 // EncodeHocuspocusAddress returns the bytes that start each message for address.
 func EncodeHocuspocusAddress(address string) []byte {
 	return append(appendUints(nil, uint64(len(address))), address...)

@@ -76,7 +76,7 @@ func (c *connection) handleRefusal(frame *wire.Frame) {
 	m.refusals.logRefusal("peer refused the connection", c, frame.Refusal)
 	m.refusals.lastReason, m.refusals.lastReceivedAt = frame.Refusal, m.env.Clock.Now()
 	switch detail, p := frame.RefusalDetail, m.peersByName[c.remote.handshake.Node]; {
-	case detail == nil || m.validator.checkCertificate(c) != nil || m.validator.checkNode(&wire.Node{Name: c.remote.handshake.Node, Site: c.remote.handshake.Site}) != nil:
+	case detail == nil || m.validator.checkCertificate(c.remote.handshake) != nil || m.validator.checkNode(&wire.Node{Name: c.remote.handshake.Node, Site: c.remote.handshake.Site}) != nil:
 	case detail.ClusterId == m.clusterID && detail.Entry != nil:
 		m.localBoot.handleExclusion(m.state, m.guard, &ExclusionError{frame.Refusal, detail.Entry, detail.SuccessorRunning})
 	case detail.ClusterId != 0 && m.clusterID == 0:

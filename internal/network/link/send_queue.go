@@ -47,7 +47,7 @@ func (p *Peer) GetQueue(class admission.Class) *SendQueue { return &p.queues[cla
 
 func classifyMessage(message *wire.Message) admission.Class {
 	switch body := message.GetBody().(type) {
-	case *wire.Message_Request, *wire.Message_Delivery, *wire.Message_Interest, *wire.Message_PresenceUpdate, *wire.Message_ForwardedUpdates:
+	case *wire.Message_Request, *wire.Message_Delivery, *wire.Message_Interest, *wire.Message_PresenceUpdate:
 		return admission.Edit
 	case *wire.Message_Response:
 		if body.Response.GetPage() == nil {

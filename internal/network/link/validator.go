@@ -9,6 +9,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/signing"
 )
 
@@ -27,6 +28,14 @@ type peerValidator struct {
 func (m *Manager) SetAdmission(check func(*wire.Node) error) {
 	m.validator.checkNode = check
 	m.validator.recheckPeers()
+}
+
+// CheckMember returns why the node of handshake may have no connection that is not a link, or nil.
+func (m *Manager) CheckMember(handshake host.Handshake) error {
+	if !m.HasStarted(handshake.Node) {
+		return fmt.Errorf("node %q is not known in this cluster", handshake.Node)
+	}
+	return cmp.Or(m.validator.checkCertificate(handshake), m.validator.checkNode(&wire.Node{Name: handshake.Node, Site: handshake.Site}))
 }
 
 func (v *peerValidator) checkHello(c *connection, hello *wire.Hello) error {
@@ -54,7 +63,7 @@ func (v *peerValidator) checkHello(c *connection, hello *wire.Hello) error {
 	if err := v.checkVersionRange(c, hello); err != nil {
 		return err
 	}
-	if err := cmp.Or(v.checkSite(hello.Node), v.checkCertificate(c)); err != nil {
+	if err := cmp.Or(v.checkSite(hello.Node), v.checkCertificate(c.remote.handshake)); err != nil {
 		return err
 	}
 	if p := m.peersByName[name]; p != nil && m.env.Clock.Now() < p.stateRefusedAt+stateRefusalDuration && p.stateRefusal != nil {
@@ -106,8 +115,7 @@ func (v *peerValidator) checkClusterVersion(c *connection) error {
 }
 
 // checkCertificate refuses a certificate that an operator has revoked.
-func (v *peerValidator) checkCertificate(c *connection) error {
-	handshake := &c.remote.handshake
+func (v *peerValidator) checkCertificate(handshake host.Handshake) error {
 	if entry := v.manager.state.GetEntry(signing.RevocationPrefix + handshake.Node); signing.IsRevoked(handshake.Certificate, entry) {
 		return &ExclusionError{Entry: entry, Reason: fmt.Sprintf("the certificate of node %q was revoked", handshake.Node)}
 	}
@@ -137,7 +145,7 @@ func (v *peerValidator) recheckPeers() {
 		for _, c := range slices.Clone(p.connections.all) {
 			if refusal != nil {
 				c.refuseConnection(refusal)
-			} else if err := cmp.Or(v.checkClusterVersion(c), v.checkCertificate(c)); err != nil && c.isEstablished() {
+			} else if err := cmp.Or(v.checkClusterVersion(c), v.checkCertificate(c.remote.handshake)); err != nil && c.isEstablished() {
 				c.refuseConnection(err)
 			}
 		}

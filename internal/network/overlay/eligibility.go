@@ -15,6 +15,8 @@ type Constraints struct {
 	Holders []*wire.Member
 	// HasRefusedSize, unless it is nil, reports whether a node that is not full is too full for this group.
 	HasRefusedSize func(*wire.Node) bool
+	// NeedsNoSpace is set for a role other than a replica, which a full node can take.
+	NeedsNoSpace bool
 }
 
 // IsEligible reports whether node may have a replica of a group with constraints. Every choice of a site or a node
@@ -25,7 +27,7 @@ func IsEligible(constraints Constraints, node *Node) bool {
 		return false
 	}
 	isOnNode := func(holder *wire.Member) bool { return holder.Node.Name == node.Node.Name }
-	return !constraints.IsFull(node) || slices.ContainsFunc(constraints.Holders, isOnNode)
+	return constraints.NeedsNoSpace || !constraints.IsFull(node) || slices.ContainsFunc(constraints.Holders, isOnNode)
 }
 
 // HasLabel reports whether node satisfies Residency.

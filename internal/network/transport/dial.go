@@ -34,26 +34,29 @@ func (t *Transport) DialAny(address string) host.ConnectionID {
 }
 
 func (t *Transport) dialName(address string, attemptDelay time.Duration, orderHosts func([]string)) host.ConnectionID {
-	return t.startConnection(func(c *connection) error {
-		c.awaitedInput.Store(uint32(usageDialling))
-		t.admitConnection(c)
-		ctx, cancel := context.WithTimeout(c.ctx, timeouts.Handshake)
-		defer cancel()
-		name, port, err := net.SplitHostPort(address)
-		if err != nil {
-			return err
-		}
-		hosts, err := t.config.LookupHost(ctx, name)
-		if err != nil {
-			return err
-		}
-		orderHosts(hosts)
-		raw, err := t.dialHosts(ctx, hosts, port, attemptDelay)
-		if err != nil {
-			return err
-		}
-		return c.runHandshake(raw, tls.Client)
-	})
+	return t.startConnection(func(c *connection) error { return c.dialName(address, attemptDelay, orderHosts, tls.Client) })
+}
+
+func (c *connection) dialName(address string, attemptDelay time.Duration, orderHosts func([]string), wrap func(net.Conn, *tls.Config) *tls.Conn) error {
+	t := c.transport
+	c.awaitedInput.Store(uint32(usageDialling))
+	t.admitConnection(c)
+	ctx, cancel := context.WithTimeout(c.ctx, timeouts.Handshake)
+	defer cancel()
+	name, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return err
+	}
+	hosts, err := t.config.LookupHost(ctx, name)
+	if err != nil {
+		return err
+	}
+	orderHosts(hosts)
+	raw, err := t.dialHosts(ctx, hosts, port, attemptDelay)
+	if err != nil {
+		return err
+	}
+	return c.runHandshake(raw, wrap)
 }
 
 // dialHosts returns the first connection that opens. It starts the next attempt after attemptDelay, or when one fails.

@@ -65,8 +65,6 @@ type Config struct {
 	Archive           archive.Config
 	// Revocations is nil at a node without token keys.
 	Revocations revocation.Observer
-	// QueueUpdates, unless it is nil, makes the updates of another node's ForwardUpdates durable, and then calls done on the event loop.
-	QueueUpdates func(updates *wire.ForwardedUpdates, done func(error))
 }
 
 // The causes that Observer.OnOwnership reports.
@@ -127,6 +125,7 @@ type Fabric struct {
 	querier     *listing.Querier
 	summaries   *listing.Server
 	archive     *archive.Archive
+	tunnels     tunnelChecks
 
 	// health is the state of each peer that the protocol packages last heard of.
 	health        map[*link.Peer]peerHealth
@@ -161,6 +160,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.router = routing.NewRouter(env, f.links, f.overlay, f.engine, handler)
 	f.sessions = session.NewManager(env, f.links, f.overlay, f.router, handler)
 	f.standbys = standby.NewWatcher(env, f.links, f.overlay, f.engine)
+	f.tunnels.env = env
 	labels := residency.NewRegistry(env, f.links, f.membership)
 	f.placer = placement.New(env, f.links, f.overlay, f.migrator, labels, f.sessions, config.Placement, config.ReplicaCount)
 	f.offload = offload.New(env, f.overlay, handler)

@@ -29,8 +29,6 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 		w.sessions.HandleBroadcastRelay(from, message.Key, body.BroadcastRelay)
 	case *wire.Message_Revive:
 		w.maintenance.HandleRevive(from, message)
-	case *wire.Message_ForwardedUpdates:
-		w.handleForwardedUpdates(from, message)
 	case *wire.Message_ArchiveCall:
 		w.archive.Server.HandleCall(from, message)
 	case *wire.Message_Salvage:

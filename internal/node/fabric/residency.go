@@ -2,16 +2,22 @@ package fabric
 
 import (
 	"errors"
-	"fmt"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/network/link"
-	"github.com/bivane/fabric/internal/serving/routing"
+	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/network/overlay"
 )
 
-// forwardingAttemptCount failure domains are tried before ForwardUpdates fails.
-const forwardingAttemptCount = 3
+const (
+	// roomHostCount nodes are tried for one Yjs socket.
+	roomHostCount = 3
+	// tunnelCheckInterval adds to the time in which a link finds a failure.
+	tunnelCheckInterval = 250 * time.Millisecond
+)
+
+var errRoomHostFailed = errors.New("it has failed")
 
 // HasForeignDocument reports whether some document may have a residency that this node lacks. It is safe for concurrent use.
 func (f *Fabric) HasForeignDocument() bool { return f.placer.Labels.HasForeignDocument() }
@@ -19,32 +25,33 @@ func (f *Fabric) HasForeignDocument() bool { return f.placer.Labels.HasForeignDo
 // ListShortLabels is placement.Placer.ListShortLabels.
 func (f *Fabric) ListShortLabels() []string { return f.placer.ListShortLabels() }
 
-// ForwardUpdates has the nearest node that may store group queue its unstored updates. That needs neither its owner nor its home shard.
-func (f *Fabric) ForwardUpdates(group location.Group, updates *wire.ForwardedUpdates, done func(error)) {
-	var callNext func(nodes []*wire.Node, lastError error)
-	callNext = func(nodes []*wire.Node, lastError error) {
-		if len(nodes) == 0 {
-			done(lastError)
-			return
+// ListRoomHosts returns the nodes to which this one may proxy the Yjs clients of a document with label, nearest first.
+func (f *Fabric) ListRoomHosts(label, documentID string) (nodes []*wire.Node) {
+	group := location.Group{Key: location.DocumentKey(documentID), Residency: label}
+	for _, site := range f.placer.ListNearbySites(group) {
+		if peer := f.overlay.HostPeer(site, location.Position(group.Key), overlay.Constraints{Residency: label, NeedsNoSpace: true}); peer != nil {
+			nodes = append(nodes, peer.Node())
 		}
-		message := &wire.Message{Body: &wire.Message_ForwardedUpdates{ForwardedUpdates: updates}}
-		f.links.GetPeer(nodes[0]).Call(message, routing.GetTimeout(len(updates.Content)), func(reply *wire.Message, err error) {
-			if err = wire.CheckOutcome(reply, err); err == nil {
-				done(nil)
-			} else {
-				callNext(nodes[1:], fmt.Errorf("node %q: %w", nodes[0].Name, err))
-			}
-		})
+		if len(nodes) == roomHostCount {
+			break
+		}
 	}
-	nodes := f.placer.ChooseNodes(group, f.placer.ListNearbySites(group), nil, forwardingAttemptCount)
-	callNext(nodes, fmt.Errorf("no node with the label %q is available", group.Residency))
+	return nodes
 }
 
-func (f *Fabric) handleForwardedUpdates(from *link.Peer, message *wire.Message) {
-	reply := func(err error) { from.Reply(message, wire.NewOutcome(err)) }
-	if f.config.QueueUpdates == nil || f.overlay.LocalNode().Draining {
-		reply(errors.New("it takes no updates"))
-	} else {
-		f.config.QueueUpdates(message.GetForwardedUpdates(), reply)
-	}
+// WatchRoomHost calls onFailure once node is unavailable, unless hasEnded has returned true.
+func (f *Fabric) WatchRoomHost(node *wire.Node, hasEnded func() bool, onFailure func(error)) {
+	_ = f.tunnels.startCheck(tunnelCheck{hasEnded: hasEnded, onFailure: onFailure, check: func() error {
+		peer := f.links.GetPeer(node)
+		if peer.Probe(); !peer.IsAvailable() {
+			return errRoomHostFailed
+		}
+		return nil
+	}})
+}
+
+// WatchMember calls onFailure once the node of handshake is not a member or is revoked, unless hasEnded has returned true.
+// It also returns the error if that is so already.
+func (f *Fabric) WatchMember(handshake host.Handshake, hasEnded func() bool, onFailure func(error)) error {
+	return f.tunnels.startCheck(tunnelCheck{hasEnded: hasEnded, onFailure: onFailure, check: func() error { return f.links.CheckMember(handshake) }})
 }

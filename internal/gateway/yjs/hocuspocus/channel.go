@@ -20,7 +20,7 @@ type channel struct {
 	// prefix is the encoded address.
 	prefix   []byte
 	isWriter bool
-	// client is nil until the channel has joined its room. joinEnded is closed after that, or after a failure.
+	// client is nil until the channel has joined its room, and for a room on another node. joinEnded is closed after that, or after a failure.
 	client    atomic.Pointer[room.Client]
 	joinEnded chan struct{}
 	// isBlockingReader is set if the reader waits for joinEnded.
@@ -39,6 +39,8 @@ type channel struct {
 	// backlog holds the messages that precede the client.
 	backlog []input
 	hasLeft bool
+	// relayed replaces client for a room on another node.
+	relayed *relayedChannel
 
 	// mutex guards the remaining fields, and orders the channel's messages.
 	mutex sync.Mutex
@@ -86,15 +88,18 @@ type input struct {
 
 // receiveMessage runs on the reader.
 func (c *channel) receiveMessage(messageType yjs.MessageType, payload []byte) {
-	received := c.classifyMessage(message{messageType, payload})
-	if messageType != yjs.MessageClose && c.deferInput(received) {
+	c.receiveInput(c.classifyMessage(message{messageType, payload}))
+}
+
+func (c *channel) receiveInput(received input) {
+	if received.messageType != yjs.MessageClose && c.deferInput(received) {
 		return
 	}
 	c.inputMutex.Lock()
 	defer c.inputMutex.Unlock()
 	switch {
 	case c.hasLeft:
-	case messageType == yjs.MessageClose:
+	case received.messageType == yjs.MessageClose:
 		c.multiplexer.handleClose()
 		c.leaveRoom()
 	default:
@@ -132,8 +137,15 @@ func (c *channel) classifyMessage(received message) input {
 	return result
 }
 
-// applyInput requires inputMutex and a client.
+// hasJoined requires inputMutex.
+func (c *channel) hasJoined() bool { return c.client.Load() != nil || c.relayed != nil }
+
+// applyInput requires inputMutex and hasJoined.
 func (c *channel) applyInput(received input) {
+	if c.relayed != nil {
+		c.relayed.sendInput(received)
+		return
+	}
 	client := c.client.Load()
 	if received.resetsCount {
 		c.mutex.Lock()
@@ -186,12 +198,20 @@ func (c *channel) leaveRoom() {
 	c.phase = phaseClosed
 	c.mutex.Unlock()
 	c.multiplexer.removeChannel(c)
-	if c.client.Load() != nil {
+	if c.hasJoined() {
 		c.handOverUpdates()
 	}
 }
 
-func (c *channel) handOverUpdates() { go c.client.Load().Leave(c.finishHandover) }
+// handOverUpdates requires inputMutex and hasJoined. For a room on another node, multiplexer.finishRelays waits for the handover.
+func (c *channel) handOverUpdates() {
+	if c.relayed == nil {
+		go c.client.Load().Leave(c.finishHandover)
+		return
+	}
+	c.relayed.closeChannel()
+	c.finishHandover()
+}
 
 func (c *channel) finishHandover() {
 	c.cancel()

@@ -15,20 +15,25 @@ import (
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
+	"github.com/bivane/fabric/internal/gateway/yjs/proxy"
 	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/security/auth"
 )
 
+// Path is that of the handshake.
+const Path = "/hocuspocus"
+
 // Config holds the dependencies of a Handler. All are goroutine-safe.
 type Config struct {
 	Rooms       *room.Handler
+	Proxy       *proxy.Dialer
 	Hub         *socket.Hub
 	Gate        *capacity.Gate
 	CheckHealth func() *protocol.Error
 	CountError  func(*protocol.Error)
 }
 
-// Handler serves the path /hocuspocus.
+// Handler serves Path.
 type Handler struct{ config Config }
 
 // New returns a Handler.
@@ -45,7 +50,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, failure)
 		return
 	}
-	m := &multiplexer{config: &h.config, channels: map[string]*channel{}}
+	m := &multiplexer{config: &h.config, channels: map[string]*channel{}, rawQuery: strings.Clone(r.URL.RawQuery), isProxied: proxy.IsProxied(r)}
+	if m.isProxied {
+		m.replay.finish() // The client's own node has the window.
+	}
 	// A browser cannot read the status of a handshake, so each document reports a bad parameter.
 	m.parameters, m.parameterFailure = yprotocol.ParseParameters(r.URL.RawQuery)
 	m.parameters.Token = strings.Clone(cmp.Or(auth.GetBearerToken(r), m.parameters.Token))

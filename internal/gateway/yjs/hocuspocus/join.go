@@ -20,14 +20,15 @@ const (
 func (c *channel) joinRoom(grant *auth.Grant, options room.ClientOptions) {
 	defer close(c.joinEnded)
 	m := c.multiplexer
-	client, failure := m.config.Rooms.OpenClient(c.inputCtx, c, grant, options)
+	client, relayed, failure := c.openRoom(grant, options)
 	for c.shouldRetry(failure) {
 		time.Sleep(joinRetryDelay)
-		client, failure = m.config.Rooms.OpenClient(c.inputCtx, c, grant, options)
+		client, relayed, failure = c.openRoom(grant, options)
 	}
 	c.inputMutex.Lock()
 	defer c.inputMutex.Unlock()
 	c.client.Store(client)
+	c.relayed = relayed
 	for _, received := range c.backlog {
 		if failure == nil {
 			c.applyInput(received)
@@ -41,9 +42,27 @@ func (c *channel) joinRoom(grant *auth.Grant, options room.ClientOptions) {
 		c.finishHandover()
 	case c.hasLeft:
 		c.handOverUpdates()
-	case !c.IsCongested():
+	case client != nil && !c.IsCongested():
 		client.HandleDrain() // multiplexer.handleDrain has skipped the channel so far.
 	}
+}
+
+// openRoom returns one of its results.
+func (c *channel) openRoom(grant *auth.Grant, options room.ClientOptions) (*room.Client, *relayedChannel, *protocol.Error) {
+	m := c.multiplexer
+	label, failure := m.config.Rooms.ResolveResidency(c.inputCtx, options.DocumentID, grant, options.Residency)
+	if failure != nil {
+		return nil, nil, failure
+	}
+	if !m.config.Proxy.IsForeign(label) {
+		client, failure := m.config.Rooms.OpenClient(c, grant, options, label)
+		return client, nil, failure
+	}
+	found, failure := m.findRelay(label, options.DocumentID)
+	if failure != nil {
+		return nil, nil, failure
+	}
+	return nil, found.openChannel(c, options), nil
 }
 
 // shouldRetry is true if closing the WebSocket would only interrupt its other documents.
@@ -56,7 +75,7 @@ func (c *channel) shouldRetry(failure *protocol.Error) bool {
 func (c *channel) deferInput(received input) (isDeferred bool) {
 	m := c.multiplexer
 	c.inputMutex.Lock()
-	isJoining := c.client.Load() == nil && !c.hasLeft
+	isJoining := !c.hasJoined() && !c.hasLeft
 	if isDeferred = isJoining && m.backlogBytes.Load()+received.getMemoryBytes() <= maxBacklogBytes; isDeferred {
 		m.backlogBytes.Add(received.getMemoryBytes())
 		received.payload = bytes.Clone(received.payload)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gobwas/ws"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
@@ -37,6 +38,12 @@ type multiplexer struct {
 	conn             *socket.Conn
 	parameters       yprotocol.Parameters
 	parameterFailure *protocol.Error
+	rawQuery         string
+	// isProxied is set if the WebSocket is the upstream of another node's relay.
+	isProxied bool
+	// relays has the *relay of each label.
+	relays     sync.Map
+	relayDials singleflight.Group
 	// channelCount is len(channels), and writerCount counts the writers among them.
 	channelCount, writerCount atomic.Int64
 	// backlogBytes is the memory of the messages that wait for their channels to join a room.
@@ -65,13 +72,14 @@ func (m *multiplexer) ReceiveMessage() error {
 	} else if err != nil {
 		return err
 	}
+	if m.isProxied {
+		return m.receiveRelayed(data)
+	}
 	message, err := yjs.ParseHocuspocusMessage(data)
 	if err != nil {
 		return protocol.NewError(protocol.CodeProtocolViolation, "%v", err)
 	}
-	m.mutex.Lock()
-	target := m.channels[string(message.Address)]
-	m.mutex.Unlock()
+	target := m.findChannel(message.Address)
 	switch {
 	case target != nil:
 	case message.Type == yjs.MessageToken:
@@ -84,6 +92,12 @@ func (m *multiplexer) ReceiveMessage() error {
 		target.receiveMessage(message.Type, message.Payload)
 	}
 	return nil
+}
+
+func (m *multiplexer) findChannel(address []byte) *channel {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.channels[string(address)]
 }
 
 func (m *multiplexer) getMessageLimit() int {
@@ -214,6 +228,7 @@ func (m *multiplexer) HandleEnd(err error) {
 		open.inputMutex.Unlock()
 	}
 	m.handovers.Wait()
+	m.finishRelays()
 	failure, _ := errors.AsType[*protocol.Error](err)
 	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
 		failure = protocol.NewError(protocol.CodeProtocolViolation, "%v", err)

@@ -20,7 +20,9 @@ var emptyUpdate = new(yjs.Update).Encode()
 func (c *channel) Context() context.Context      { return c.ctx }
 func (c *channel) InputContext() context.Context { return c.inputCtx }
 func (c *channel) EndInput()                     { c.cancelInput() }
-func (c *channel) IsShared() bool                { return c.multiplexer.channelCount.Load() > 1 }
+func (c *channel) IsShared() bool {
+	return c.multiplexer.channelCount.Load() > 1 || c.multiplexer.isProxied
+}
 
 func (c *channel) isClosed() bool {
 	c.mutex.Lock()
@@ -75,7 +77,7 @@ func (c *channel) leaveAfterFailure(failure *protocol.Error) {
 	c.multiplexer.recordRefusal(c.address)
 	c.leaveRoom()
 	c.multiplexer.sendRefusal(c.address, failure)
-	if c.client.Load() != nil {
+	if c.hasJoined() {
 		c.sendOwnMessage(yjs.MessageClose, []byte(failure.Error())) // This clears "synced".
 	}
 }

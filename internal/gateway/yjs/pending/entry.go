@@ -13,8 +13,10 @@ import (
 type Entry struct {
 	DocumentID, Subject string
 	IsBot, KeepsDeleted bool
-	// Residency is the document's label, or empty. Only a node with that label writes the entry to its disk.
+	// Residency is the document's label, or empty.
 	Residency string
+	// IsForeign is set if the node has found out only after the handshake that it lacks the document's label. The entry then stays in memory.
+	IsForeign bool
 	// HistoryID is the only history that may store the updates, or 0 if the client has seen none on this connection.
 	HistoryID uint64
 	ClosedAt  time.Time

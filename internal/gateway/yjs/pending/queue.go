@@ -30,8 +30,6 @@ type Config struct {
 	Gate   *capacity.Gate
 	Now    func() time.Time
 	Logger *slog.Logger
-	// Residency may be nil if no document has a label.
-	Residency Residency
 }
 
 // Ticket stands for one entry of a Queue. It belongs to the caller of Add until Activate or Remove, and then to the
@@ -45,8 +43,6 @@ type Ticket struct {
 	// unwritten is the entry until that is durable, and nil afterwards. memory covers it. The holder changes both under Queue.mutex.
 	unwritten *Entry
 	memory    *capacity.Reservation
-	// isForwarded is set once another node's queue has the entry, which then stays unwritten here. The holder sets it under Queue.mutex.
-	isForwarded bool
 }
 
 // Queue is a node's one durable queue. It is safe for concurrent use.
@@ -115,11 +111,11 @@ func (q *Queue) Add(entry *Entry) *Ticket {
 
 // Write returns nil once the entry is durable. After an error it stays in memory, and each attempt repeats the write.
 func (q *Queue) Write(ctx context.Context, ticket *Ticket) error {
-	if ticket.unwritten == nil || ticket.isForwarded {
+	if ticket.unwritten == nil {
 		return nil
 	}
-	if q.isForeign(ticket.unwritten) {
-		return q.forwardEntry(ctx, ticket)
+	if ticket.unwritten.IsForeign {
+		return errors.New("the node lacks the label of their document")
 	}
 	if err := q.table.writeEntry(ctx, ticket.id, ticket.unwritten); err != nil {
 		return err
@@ -133,10 +129,6 @@ func (q *Queue) Write(ctx context.Context, ticket *Ticket) error {
 
 // Activate lets a Releaser store the entry. No append of its updates may still be in progress.
 func (q *Queue) Activate(ticket *Ticket) {
-	if ticket.isForwarded {
-		q.forgetTicket(ticket)
-		return
-	}
 	q.updateSchedule(func(now time.Time) { q.schedule.addTicket(ticket, now) })
 }
 
@@ -152,15 +144,11 @@ func (q *Queue) Remove(ctx context.Context, ticket *Ticket) error {
 	if err := q.table.eraseEntry(ctx, ticket.id); err != nil {
 		return err
 	}
-	q.forgetTicket(ticket)
-	return nil
-}
-
-func (q *Queue) forgetTicket(ticket *Ticket) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	delete(q.tickets, ticket.id)
 	ticket.memory.Release()
+	return nil
 }
 
 // RetryNow makes every active entry due.
@@ -206,7 +194,7 @@ const (
 
 // Snapshot lists the entries that a queue had at one time, oldest first.
 type Snapshot struct {
-	// ForeignCount counts the entries that it omits, because this node lacks their label and no other has taken them.
+	// ForeignCount counts the entries that it omits, because this node lacks their label.
 	ForeignCount int
 
 	queue   *Queue
@@ -220,10 +208,8 @@ func (q *Queue) TakeSnapshot(scope Scope) Snapshot {
 	snapshot := Snapshot{queue: q}
 	for _, ticket := range slices.SortedFunc(maps.Values(q.tickets), compareTicketIDs) {
 		switch {
-		case ticket.unwritten != nil && q.isForeign(ticket.unwritten):
-			if !ticket.isForwarded {
-				snapshot.ForeignCount++
-			}
+		case ticket.unwritten != nil && ticket.unwritten.IsForeign:
+			snapshot.ForeignCount++
 		case scope == ScopeAll || ticket.unwritten != nil:
 			snapshot.tickets = append(snapshot.tickets, new(*ticket))
 		}

@@ -35,9 +35,9 @@ func (r *release) run(ctx context.Context) outcome {
 	if r.editCount > 0 {
 		r.fabric.OnAppend(r.documentID)
 	}
-	_ = r.removeFinished(ctx, func(ticket *Ticket) (bool, error) {
-		return r.queue.Write(ctx, ticket) == nil && ticket.isForwarded, nil // The caller of Add has reported the first failure.
-	})
+	for _, ticket := range r.tickets {
+		_ = r.queue.Write(ctx, ticket) // The caller of Add has reported the first failure.
+	}
 	return r.result
 }
 

@@ -29,15 +29,11 @@ func (h *Handler) AdmitClient(ctx context.Context, options ClientOptions) (*auth
 	return h.authorizeClient(ctx, options.Token, options.DocumentID)
 }
 
-// OpenClient adds a client with grant to the room of its document, for which it may have to ask the document's owner.
+// OpenClient adds a client with grant to the room of its document. residency is the result of ResolveResidency.
 // Unless it fails, Client.Leave must follow.
-func (h *Handler) OpenClient(ctx context.Context, transport Transport, grant *auth.Grant, options ClientOptions) (*Client, *protocol.Error) {
-	residency, failure := h.resolveResidency(ctx, options.DocumentID, grant, options.Residency)
-	if failure == nil {
-		// The token may have ended meanwhile.
-		_, failure = h.config.Verifier.Authorize(options.Token, options.DocumentID, auth.Read)
-	}
-	if failure != nil {
+func (h *Handler) OpenClient(transport Transport, grant *auth.Grant, options ClientOptions, residency string) (*Client, *protocol.Error) {
+	// The token may have ended since AdmitClient.
+	if _, failure := h.config.Verifier.Authorize(options.Token, options.DocumentID, auth.Read); failure != nil {
 		return nil, failure
 	}
 	c := &connection{

@@ -51,7 +51,7 @@ type connection struct {
 	hasTokenInURL bool
 	// isSingleProvider is set if the application has declared that its Y.Doc gets remote content only from this node.
 	isSingleProvider bool
-	// residency is the result of resolveResidency.
+	// residency is the result of ResolveResidency.
 	residency string
 	// The reader owns messageCount.
 	messageCount int
@@ -101,7 +101,7 @@ func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDel
 	if grant.Allows(documentID, auth.Write) {
 		options.Editor, options.KeepsDeleted, options.IsBot = true, keepsDeleted, grant.IsBot()
 	}
-	if c.residency != "" {
+	if c.residency != "" && options.Editor {
 		options.Residency = &wire.Residency{Label: c.residency, IsRequired: true}
 	}
 	c.joinRoom(options)

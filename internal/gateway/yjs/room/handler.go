@@ -30,6 +30,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
+	"github.com/bivane/fabric/internal/gateway/yjs/proxy"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -46,6 +47,7 @@ type Config struct {
 	Gate        *capacity.Gate
 	Hub         *socket.Hub
 	Compaction  *compaction.Handler
+	Proxy       *proxy.Dialer
 	CheckHealth func() *protocol.Error
 	CountError  func(*protocol.Error)
 	Logger      *slog.Logger

@@ -32,7 +32,7 @@ func (c *connection) handOverUpdates() handover {
 	c.storeReadyUpdates()
 	entry := &pending.Entry{
 		DocumentID: c.room.documentID, Subject: c.subject, IsBot: c.isBot, KeepsDeleted: c.appender.flags == compaction.GetAppendFlags(true),
-		ClosedAt: time.Now(), Backlog: c.sequencer.takeBacklog(), Residency: c.residency,
+		ClosedAt: time.Now(), Backlog: c.sequencer.takeBacklog(), Residency: c.residency, IsForeign: c.room.isForeign.Load(),
 	}
 	c.appender.recordHistory(c.room.inbox.historyID.Load())
 	entry.Accepted, entry.HistoryID = c.appender.finishInput()

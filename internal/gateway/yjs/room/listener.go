@@ -103,7 +103,7 @@ func (i *inbox) HandleOpened(head *wire.Page, _ service.RouteStatistics) {
 	i.knownSeq.Store(head.Seq)
 	i.headSeq.Store(head.Seq)
 	i.historyID.Store(head.HistoryId)
-	header := &wire.Page{HistoryId: head.HistoryId, SnapshotIndex: head.SnapshotIndex}
+	header := &wire.Page{HistoryId: head.HistoryId, SnapshotIndex: head.SnapshotIndex, Residency: head.Residency}
 	i.updateEvents(func(pending *events) { pending.head = header })
 }
 

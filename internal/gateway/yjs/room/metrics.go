@@ -27,6 +27,9 @@ func registerMetrics(h *Handler) metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bivane_yjs_queued_connections", Help: "Closed y-websocket connections whose updates wait in this node's store.",
 	}, func() float64 { return float64(h.config.Queue.CountEntries()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bivane_yjs_proxied_connections", Help: "WebSockets of y-websocket and Hocuspocus clients that this node relays to one with their documents' label.",
+	}, func() float64 { return float64(h.config.Proxy.CountUpstreams()) })
 	return metrics{
 		invalidEdits: factory.NewCounter(prometheus.CounterOpts{
 			Name: "bivane_yjs_invalid_edits_total",

@@ -49,6 +49,8 @@ type room struct {
 	// loadEnded is closed when isLoaded or failure is set, or the document is not found.
 	loadEnded chan struct{}
 	isLoaded  atomic.Bool
+	// isForeign is set by dropForeignContent.
+	isForeign atomic.Bool
 
 	// processInbox owns these fields. subscription is nil while the document does not exist.
 	subscription        service.Session
@@ -140,6 +142,7 @@ func (r *room) closeSubscription() {
 
 // processEvents returns the least time until the next batch.
 func (r *room) processEvents(batch events) (interval time.Duration) {
+	r.dropForeignContent(&batch)
 	if batch.isPaused() {
 		r.subscription.Resume()
 	}

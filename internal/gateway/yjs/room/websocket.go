@@ -57,7 +57,11 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 		failure = h.config.Hub.CheckConnectionShare(grant.Tenant())
 	}
 	if failure == nil {
-		c.residency, failure = h.resolveResidency(r.Context(), documentID, grant, query.Residency)
+		c.residency, failure = h.ResolveResidency(r.Context(), documentID, grant, query.Residency)
+	}
+	if failure == nil && h.config.Proxy.IsForeign(c.residency) {
+		c.proxySocket(w, r, documentID, grant)
+		return
 	}
 	// A client sends updates as soon as the handshake succeeds, and a refused connection stores none. So a retryable refusal
 	// precedes the upgrade. A terminal one is a close code, because a browser cannot read the status of a handshake.

@@ -25,9 +25,9 @@ class QuietWebSocket extends WebSocket {
 }
 
 /** Connects to the node or proxy at `baseUrl`, and reconnects after `delayMs`. */
-export function createSocket(version: Version, baseUrl: string, delayMs = 50): Socket {
+export function createSocket(version: Version, baseUrl: string, delayMs = 50, query = ""): Socket {
   const socket = new LIBRARIES[version].HocuspocusProviderWebsocket({
-    url: `${baseUrl.replace("http", "ws")}/hocuspocus`,
+    url: `${baseUrl.replace("http", "ws")}/hocuspocus${query}`,
     WebSocketPolyfill: QuietWebSocket,
     delay: delayMs,
     minDelay: delayMs,
