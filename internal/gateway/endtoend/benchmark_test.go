@@ -2,11 +2,7 @@ package endtoend
 
 import (
 	"fmt"
-	"io"
-	"net/http"
-	"os/exec"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -66,58 +62,6 @@ func BenchmarkFailover(b *testing.B) {
 			})
 		})
 	}
-}
-
-// BenchmarkInterfaces measures each interface at the owner's site, on a small and a large document.
-func BenchmarkInterfaces(b *testing.B) {
-	node, edit := startBenchmarkCluster(b).Nodes()[0], strings.Repeat("x", 50)
-	c := newClient(b, node)
-	session := openSession(b, c, "typed", client.SessionOptions{})
-	appendEdits(b, session, edit)
-	timeOperation(b, "append/websocket", func(b *testing.B) { appendEdits(b, session, edit) })
-	timeOperation(b, "append/http", func(b *testing.B) { requireReply(b, node, "POST /v1/docs/typed/edits", edit, 200, `{}`) })
-	timeOperation(b, "append/cli", func(b *testing.B) { runDocCommand(b, node, "append", "typed", edit) })
-
-	for _, editCount := range []int{100, 1_000_000} {
-		id := fmt.Sprint("edits=", editCount)
-		var writers sync.WaitGroup
-		for range 10 { // One session saves only 256 edits in each round trip.
-			writers.Go(func() {
-				appendEdits(b, openSession(b, c, id, client.SessionOptions{}), slices.Repeat([]string{edit}, editCount/10)...)
-			})
-		}
-		writers.Wait()
-		timeOperation(b, id+"/open/websocket", func(b *testing.B) {
-			synced := make(chan uint64, 10)
-			defer openSession(b, c, id, client.SessionOptions{OnSynced: func(seq uint64) { synced <- seq }}).Close()
-			require.EqualValues(b, editCount, <-synced)
-		})
-		timeOperation(b, id+"/catch-up/websocket", func(b *testing.B) {
-			synced := make(chan uint64, 10)
-			options := client.SessionOptions{After: uint64(editCount - 50), OnSynced: func(seq uint64) { synced <- seq }}
-			defer openSession(b, c, id, options).Close()
-			require.EqualValues(b, editCount, <-synced)
-		})
-		timeOperation(b, id+"/catch-up/http", func(b *testing.B) {
-			requireReply(b, node, fmt.Sprintf("GET /v1/docs/%s?after=%d", id, editCount-50), "", 200, `{"more": false}`)
-		})
-		timeOperation(b, id+"/catch-up/cli", func(b *testing.B) { runDocCommand(b, node, "read", id, "--after", fmt.Sprint(editCount-50)) })
-		timeOperation(b, id+"/read/http", func(b *testing.B) {
-			for after := 0; after < editCount; after += 4096 {
-				response, err := http.Get(fmt.Sprintf("%s/v1/docs/%s?after=%d&limit=4096&known_seq=%d", node.ClientURL, id, after, min(after, 1)*editCount))
-				require.NoError(b, err)
-				byteCount, err := io.Copy(io.Discard, response.Body)
-				require.NoError(b, err)
-				require.Greater(b, byteCount, int64(len(edit)*min(4096, editCount-after)))
-				response.Body.Close()
-			}
-		})
-		timeOperation(b, id+"/read/cli", func(b *testing.B) { runDocCommand(b, node, "read", id, "--raw") })
-	}
-}
-
-func runDocCommand(b *testing.B, node *launcher.Node, arguments ...string) {
-	require.NoError(b, exec.Command(launchertest.GetBinary(b), append([]string{"doc", "--url", node.ClientURL}, arguments...)...).Run())
 }
 
 // BenchmarkFanOut measures the time from an edit until the last viewer has it, each on its own connection.
