@@ -191,3 +191,13 @@ func TestSlowClientWithDefaultParametersGetsMessagesThatFitItsTimeout(t *testing
 	}
 	knownbug.ExpectFailure(t, symptom)
 }
+
+func TestFailedDownloadIsRecognizedByAnAwarenessMessageThatPrecedesThePong(t *testing.T) {
+	reader := startAfterFailedDownload(t).dialClient()
+	reader.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
+	time.Sleep(100 * time.Millisecond) // The client answers a ping only when it reads.
+	reader.sendMessage(yjs.MessageAwareness, encodeState(9, 0, "{}"))
+	messageType, part := reader.readUpdate()
+	require.Equal(t, yjs.MessageUpdate, messageType)
+	require.Less(t, len(part), 100_000)
+}

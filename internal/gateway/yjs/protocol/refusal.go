@@ -18,8 +18,8 @@ import (
 const (
 	// terminalCloseBase plus a 4xx HTTP status is a close code after which y-websocket 3.1 stops.
 	terminalCloseBase = 4000
-	// IdentityTimeout is how long a refusal or a transfer waits for the awareness message that names its client.
-	IdentityTimeout = 500 * time.Millisecond
+	// identityTimeout is how long a refusal waits for the awareness message that names its client.
+	identityTimeout = 500 * time.Millisecond
 	// reconnectWindow exceeds the longest default delay before y-websocket reconnects, which is 2.5 s.
 	reconnectWindow     = 5 * time.Second
 	maxRecordedRefusals = 1 << 16
@@ -76,7 +76,7 @@ func (r *RefusalLimiter) NewIdentity(roomName string) *ClientIdentity {
 
 // DelayClose precedes the terminal close of a connection that has opened at openedAt.
 func (r *RefusalLimiter) DelayClose(ctx context.Context, identity *ClientIdentity, failure *protocol.Error, openedAt time.Time) {
-	r.delayRepeated(ctx, refusalKey{identity.requestHash, identity.WaitForYjsClient(IdentityTimeout), failure.Code}, openedAt)
+	r.delayRepeated(ctx, refusalKey{identity.requestHash, identity.WaitForYjsClient(identityTimeout), failure.Code}, openedAt)
 }
 
 // DelayHandshake precedes the HTTP refusal of a handshake, after which every version of y-websocket

@@ -7,7 +7,6 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/socket"
-	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 )
@@ -22,6 +21,8 @@ const (
 	// maxPartGrowth bounds the error of a rate that was measured during a burst.
 	maxPartGrowth          = 8
 	maxUnfinishedDownloads = 1 << 16
+	// awarenessTimeout saves a round trip if the awareness message is directly behind the sync step 1.
+	awarenessTimeout = 2 * time.Millisecond
 )
 
 // transfer is a large update on its way to one member.
@@ -60,11 +61,11 @@ func (r *room) sendUpdate(c *connection, next transfer) {
 // runTransfer returns when the client has received the update, or has left.
 func (c *connection) runTransfer(current transfer) {
 	downloads, key := c.handler.unfinishedDownloads, downloadKey{authorKey: c.getAuthorKey()}
-	var timeout time.Duration
-	if current.vector != nil {
-		timeout = yprotocol.IdentityTimeout // The awareness message follows the first sync step 1.
+	// The awareness message follows the first sync step 1, so a client that has sent none before a pong has no state.
+	if current.vector != nil && c.identity.WaitForYjsClient(awarenessTimeout) == 0 && c.socket.WaitUntilReceived() != nil {
+		return
 	}
-	key.yjsClient = c.identity.WaitForYjsClient(timeout)
+	key.yjsClient = c.identity.WaitForYjsClient(0)
 	startedAt, found, _ := downloads.PeekOrAdd(key, time.Now())
 	hasFailed := found && time.Since(startedAt) >= c.handler.config.Limits.DownloadTimeout
 	var pieces yjs.Pieces
