@@ -54,7 +54,7 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		return
 	}
 	pending := &pendingReply{split: s, reply: reply}
-	response := &pending.response
+	response, previousSeq := &pending.response, s.pipeline.state.Seq
 	var failure *wire.Error
 	if request.Parking != nil && author.getNextClientSeq() == 1 {
 		response.IsParked, failure = s.pipeline.parkAppend(arrival)
@@ -72,6 +72,12 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 	if failure != nil {
 		failure.Seq, failure.NextClientSeq = s.pipeline.state.Seq, s.clients.getExpectedClientSeq(author, request)
 		response.Error = failure
+	}
+	isNew := len(response.Acks) > 0 && response.Acks[0].FirstSeq > previousSeq
+	if request.NeedsHead && isNew && !wire.HasYjsContent(s.pipeline.state.Flags) {
+		// The commit of the edit confirms the owner, and every earlier edit (I3).
+		response.Page = s.newPage(s.log.Term(), nil)
+		response.Page.Seq = previousSeq
 	}
 	s.pipeline.recordOutcome(arrival, response.Error)
 	s.awaitReply(pending)

@@ -1017,7 +1017,9 @@ type Append struct {
 	SnapshotGuard *SnapshotGuard `protobuf:"bytes,30,opt,name=snapshot_guard,json=snapshotGuard,proto3" json:"snapshot_guard,omitempty"`
 	// If set, the only edit is a Yjs update with client_seq 1. If it lacks a dependency, the owner parks it
 	// instead of appending it. Cluster version 4 ignores this field.
-	Parking       *Parking `protobuf:"bytes,40,opt,name=parking,proto3" json:"parking,omitempty"`
+	Parking *Parking `protobuf:"bytes,40,opt,name=parking,proto3" json:"parking,omitempty"`
+	// Asks for Response.page. Cluster version 5.
+	NeedsHead     bool `protobuf:"varint,620,opt,name=needs_head,json=needsHead,proto3" json:"needs_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1176,6 +1178,13 @@ func (x *Append) GetParking() *Parking {
 		return x.Parking
 	}
 	return nil
+}
+
+func (x *Append) GetNeedsHead() bool {
+	if x != nil {
+		return x.NeedsHead
+	}
+	return false
 }
 
 // Parking has the conditions for the release of a parked update, beyond the dependencies that it encodes.
@@ -3388,7 +3397,8 @@ type Response struct {
 	RedirectCount uint32 `protobuf:"varint,5,opt,name=redirect_count,json=redirectCount,proto3" json:"redirect_count,omitempty"`
 	// For Append: in order, covering a prefix of the edits.
 	Acks []*Ack `protobuf:"bytes,6,rep,name=acks,proto3" json:"acks,omitempty"`
-	// For Read.
+	// For Read. For Append.needs_head, it is what a read without content would have returned just before the first edit. It is
+	// then absent if that edit is a retry or is refused, and for a Yjs document, whose reads also report its editors.
 	Page *Page `protobuf:"bytes,7,opt,name=page,proto3" json:"page,omitempty"`
 	// For Read: the subscription is registered.
 	Subscribed bool `protobuf:"varint,8,opt,name=subscribed,proto3" json:"subscribed,omitempty"`
@@ -4794,7 +4804,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0eorigin_boot_id\x18\x02 \x01(\x06R\foriginBootId\x121\n" +
 	"\arequest\x18\x03 \x01(\v2\x17.bivane.wire.v1.RequestR\arequest\x12 \n" +
 	"\fis_for_owner\x18\x04 \x01(\bR\n" +
-	"isForOwner\"\xe0\x05\n" +
+	"isForOwner\"\x80\x06\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -4814,7 +4824,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x18 \x01(\rR\telapsedMs\x12D\n" +
 	"\x0esnapshot_guard\x18\x1e \x01(\v2\x1d.bivane.wire.v1.SnapshotGuardR\rsnapshotGuard\x121\n" +
-	"\aparking\x18( \x01(\v2\x17.bivane.wire.v1.ParkingR\aparkingB\x0f\n" +
+	"\aparking\x18( \x01(\v2\x17.bivane.wire.v1.ParkingR\aparking\x12\x1e\n" +
+	"\n" +
+	"needs_head\x18\xec\x04 \x01(\bR\tneedsHeadB\x0f\n" +
 	"\r_expected_seqB\f\n" +
 	"\n" +
 	"_known_seq\"=\n" +

@@ -319,6 +319,7 @@ func (m *Append) CloneVT() *Append {
 	r.ElapsedMs = m.ElapsedMs
 	r.SnapshotGuard = m.SnapshotGuard.CloneVT()
 	r.Parking = m.Parking.CloneVT()
+	r.NeedsHead = m.NeedsHead
 	if rhs := m.Edits; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2231,6 +2232,18 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsHead {
+		i--
+		if m.NeedsHead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Parking != nil {
 		size, err := m.Parking.MarshalToSizedBufferVT(dAtA[:i])
@@ -6087,6 +6100,9 @@ func (m *Append) SizeVT() (n int) {
 		l = m.Parking.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NeedsHead {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9396,6 +9412,26 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsHead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsHead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,8 +48,9 @@ func canMerge(first, next *wire.Append) bool {
 func splitResponse(response *wire.Response, editCount int) *wire.Response {
 	part := &wire.Response{
 		ForwardCount: response.ForwardCount, LookupHops: response.LookupHops, RedirectCount: response.RedirectCount, Created: response.Created,
+		Page: response.Page,
 	}
-	response.Created = false
+	response.Created, response.Page = false, nil
 	remainingCount := uint32(editCount)
 	for remainingCount > 0 && len(response.Acks) > 0 {
 		ack := response.Acks[0]

@@ -53,6 +53,7 @@ func (s *session) Broadcast(message *wire.Broadcast) {
 	}
 	message.ClientId, message.Subject = s.options.ClientID, s.options.Subject
 	b.waiting, b.waitingBytes = append(b.waiting, message), b.waitingBytes+costBytes
+	s.expediteWriterRead()
 	s.flushBroadcasts()
 }
 

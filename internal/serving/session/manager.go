@@ -69,6 +69,8 @@ type Manager struct {
 	interestVersion uint64
 	presenceVersion uint64
 	sessionCount    int
+	// writerBudget counts the opens of writers.
+	writerBudget tokenBucket
 }
 
 // NewManager returns a manager without sessions.

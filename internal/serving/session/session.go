@@ -44,7 +44,10 @@ type session struct {
 	// broadcasts is nil until the session sends one.
 	broadcasts *sessionBroadcasts
 	phase      phase
-	personID   uint32
+	// hasReportedOpen is set in phaseOpening only by a writer's first commit.
+	hasReportedOpen bool
+	writer          writerOpen
+	personID        uint32
 	// seqBeforeEditors is nil until phaseOpen. It is reported once isYjsEditor is set.
 	seqBeforeEditors *uint64
 	isYjsEditor      bool
@@ -82,24 +85,30 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 	}
 	m.sessionCount++
 	opened.startReadTimer(options.Elapsed)
-	if options.HasEdits && options.SuspectedSite == "" && m.env.Admission.IsBusy() {
+	switch {
+	case m.shouldConfirmByCommit(&options):
+		opened.awaitFirstAppend()
+	case options.HasEdits && options.SuspectedSite == "" && m.env.Admission.IsBusy():
 		opened.deferFirstRead()
+	default:
+		opened.catchUp()
 	}
-	opened.catchUp()
 	return opened
 }
 
 // deferFirstRead is for a session that has passed the queue of opens with its edits. Only they have
 // priority, and the read costs more than they do, so it follows their answer and then waits as other opens do.
 func (s *session) deferFirstRead() {
-	controller := s.feed.manager.env.Admission
 	s.isReading = true
-	s.appends.awaitAnswer(func() {
-		controller.Post(admission.Read, func() {
-			controller.PaceStart(admission.Read, func() bool {
-				s.resumeReading()
-				return s.isReading
-			})
+	s.appends.awaitAnswer(s.queueFirstRead)
+}
+
+func (s *session) queueFirstRead() {
+	controller := s.feed.manager.env.Admission
+	controller.Post(admission.Read, func() {
+		controller.PaceStart(admission.Read, func() bool {
+			s.resumeReading()
+			return s.isReading
 		})
 	})
 }
@@ -179,17 +188,25 @@ func (s *session) handleRead(response *wire.Response) {
 	if s.phase != phaseOpen {
 		s.phase = phaseOpen
 		s.seqBeforeEditors = getSeqBeforeEditors(page)
-		s.options.HistoryID, s.appends.historyID = page.HistoryId, cmp.Or(s.appends.historyID, page.HistoryId)
-		if s.options.SkipHistory {
-			s.cursor = page.Seq
+		if !s.hasReportedOpen {
+			s.reportOpened(page, response)
 		}
-		s.listener.HandleOpened(page, service.RouteStatistics{
-			ForwardCount: response.ForwardCount, LookupHops: response.LookupHops, RedirectCount: response.RedirectCount,
-		})
 		s.startPresence()
 		s.flushBroadcasts()
 	}
 	s.handlePages(page)
+}
+
+// reportOpened passes head to the listener, with the route of response. Every later read continues from there.
+func (s *session) reportOpened(head *wire.Page, response *wire.Response) {
+	s.hasReportedOpen = true
+	s.options.HistoryID, s.appends.historyID = head.HistoryId, cmp.Or(s.appends.historyID, head.HistoryId)
+	if s.options.SkipHistory {
+		s.cursor, s.options.SkipHistory = head.Seq, false
+	}
+	s.listener.HandleOpened(head, service.RouteStatistics{
+		ForwardCount: response.ForwardCount, LookupHops: response.LookupHops, RedirectCount: response.RedirectCount,
+	})
 }
 
 func (s *session) handlePages(pages ...*wire.Page) {
@@ -243,6 +260,9 @@ func (s *session) handleError(failure *wire.Error) {
 func (s *session) Append(edits *wire.Append, done func(*wire.Response)) {
 	edits.Subject, edits.AllowsAlias = s.options.Subject, !edits.RefusesAlias
 	edits.PersonId, edits.IsBot = s.personID, s.options.IsBot || s.options.IsProvisional
+	if s.writer.phase == writerAwaitingAppend {
+		done = s.requestHead(edits, done)
+	}
 	s.appends.addAppend(edits, done)
 }
 
@@ -254,6 +274,7 @@ func (s *session) SetPresence(data []byte) {
 	if s.phase == phaseClosed || data == nil && s.feed.presence == nil {
 		return
 	}
+	s.expediteWriterRead()
 	presence := s.feed.getPresence()
 	change := &wire.Presence{ClientId: s.options.ClientID, Subject: s.options.Subject, Data: data, Removed: data == nil}
 	if !presence.table.canAdmit(&s.presence, change) {
@@ -278,6 +299,8 @@ func (s *session) Close() {
 	s.stopPresence()
 	s.phase = phaseClosed
 	s.demand.Cancel()
+	s.writer.timer.Stop()
+	s.writer = writerOpen{}
 	s.stopReadTimer()
 	s.feed.manager.sessionCount--
 	s.feed.sessions = slices.DeleteFunc(s.feed.sessions, func(other *session) bool { return other == s })
