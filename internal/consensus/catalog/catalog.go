@@ -165,6 +165,7 @@ func (c *Catalog) PinState(key string, state *wire.ReplicaState) {
 	c.RevokeClaim(key)
 	pinned := c.entries.findEntry(key)
 	pinned.state, pinned.flags = state, pinned.flags|flagPinned
+	c.cache.forgetLast(pinned)
 }
 
 // UnpinState makes the stored state of key the current one again.

@@ -61,6 +61,8 @@ type entryTable struct {
 	ranges [location.ShardCount][]entry
 	// tags has the getTag of each entry. They fit the processor's cache, so a search reads only the entry that it finds.
 	tags [location.ShardCount][]uint16
+	// lastFound, unless it is nil, is the last result of findEntry. One step of a replica looks it up several times.
+	lastFound *entry
 	// sizeBytes is the memory of the entries and of their data.
 	sizeBytes int
 }
@@ -74,11 +76,29 @@ func getTag(position uint64) uint16 { return uint16(position * location.ShardCou
 func (t *entryTable) findIndex(target Cursor) (entries *[]entry, index int, isFound bool) {
 	rangeIndex, tag := getRangeIndex(target.position), getTag(target.position)
 	entries, tags := &t.ranges[rangeIndex], t.tags[rangeIndex]
-	start, _ := slices.BinarySearch(tags, tag)
+	start := searchTags(tags, tag)
 	// Few entries share a tag, unless a client has chosen their IDs.
-	count := sort.Search(len(tags)-start, func(offset int) bool { return tags[start+offset] > tag })
-	index, isFound = sort.Find(count, func(offset int) int { return -(*entries)[start+offset].compareTo(target) })
+	end := start + searchTagsNear(tags[start:], 0, int(tag)+1)
+	index, isFound = sort.Find(end-start, func(offset int) int { return -(*entries)[start+offset].compareTo(target) })
 	return entries, start + index, isFound
+}
+
+// searchTags returns the index of the first of tags that is not below tag. Tags are uniform, so it starts where that
+// is likely to be, and usually reads one cache line where a binary search reads four.
+func searchTags(tags []uint16, tag uint16) int {
+	return searchTagsNear(tags, len(tags)*int(tag)>>16, int(tag))
+}
+
+// searchTagsNear is an exponential search from guess.
+func searchTagsNear(tags []uint16, guess, tag int) int {
+	low, high := guess, guess
+	for step := 1; low > 0 && int(tags[low-1]) >= tag; step *= 2 {
+		low, high = max(0, low-step), low-1
+	}
+	for step := 1; high < len(tags) && int(tags[high]) < tag; step *= 2 {
+		low, high = high+1, min(len(tags), high+step)
+	}
+	return low + sort.Search(high-low, func(offset int) bool { return int(tags[low+offset]) >= tag })
 }
 
 func (e *entry) compareTo(target Cursor) int {
@@ -101,22 +121,28 @@ func (t *entryTable) sortRanges() {
 
 // findEntry returns the entry of key, or nil. The pointer is valid until the next insertion or deletion.
 func (t *entryTable) findEntry(key string) *entry {
-	if entries, index, isFound := t.findIndex(Cursor{location.Position(key), key}); isFound {
-		return &(*entries)[index]
+	if t.lastFound != nil && t.lastFound.getKey() == key {
+		return t.lastFound
 	}
-	return nil
+	entries, index, isFound := t.findIndex(Cursor{location.Position(key), key})
+	if !isFound {
+		return nil
+	}
+	t.lastFound = &(*entries)[index]
+	return t.lastFound
 }
 
 // setData stores the data of key, and returns its entry, which it inserts if there is none.
 func (t *entryTable) setData(key string, data []byte) *entry {
-	position := location.Position(key)
-	entries, index, isFound := t.findIndex(Cursor{position, key})
-	if !isFound {
+	stored := t.findEntry(key)
+	if stored == nil {
+		position := location.Position(key)
+		entries, index, _ := t.findIndex(Cursor{position, key})
 		*entries = slices.Insert(*entries, index, entry{position: position, keyLength: uint16(len(key))})
 		tags := &t.tags[getRangeIndex(position)]
 		*tags, t.sizeBytes = slices.Insert(*tags, index, getTag(position)), t.sizeBytes+entryBytes
+		stored, t.lastFound = &(*entries)[index], nil
 	}
-	stored := &(*entries)[index]
 	t.sizeBytes += len(data) - len(stored.data)
 	stored.data = string(data)
 	return stored
@@ -131,6 +157,7 @@ func (t *entryTable) appendEntry(added entry) {
 func (t *entryTable) deleteEntry(key string) {
 	entries, index, _ := t.findIndex(Cursor{location.Position(key), key})
 	tags := &t.tags[getRangeIndex((*entries)[index].position)]
+	t.lastFound = nil
 	*tags, t.sizeBytes = slices.Delete(*tags, index, index+1), t.sizeBytes-entryBytes-len((*entries)[index].data)
 	if *entries = slices.Delete(*entries, index, index+1); len(*entries) < cap(*entries)/4 {
 		*entries = append([]entry(nil), *entries...)

@@ -25,6 +25,13 @@ func (c *Catalog) cacheState(e *entry, state *wire.ReplicaState) {
 	e.state = state
 }
 
+// forgetLast saves the purge a search for e, which has just been pinned.
+func (s *stateCache) forgetLast(e *entry) {
+	if last := len(s.cursors) - 1; last >= 0 && s.cursors[last] == (Cursor{e.position, e.getKey()}) {
+		s.cursors = s.cursors[:last]
+	}
+}
+
 func (c *Catalog) purgeCache() {
 	for _, cursor := range c.cache.cursors {
 		if entries, index, isFound := c.entries.findIndex(cursor); isFound && !(*entries)[index].hasFlag(flagPinned) {
