@@ -96,7 +96,7 @@ func (p *Placer) HandleEdits(replica *replication.Replica, entrySite string, edi
 	}
 	t.editCount += len(edits.Edits)
 	switch hasChanged := t.recordEdits(entrySite, edits, p.env.Clock.Now()); {
-	case t.hasOnlyLocalOpen():
+	case t.isTooBriefToMove():
 	case hasChanged:
 		t.timer.RunWithin(0)
 	case t.isStable:
@@ -124,18 +124,21 @@ func (p *Placer) HandleEditorChange(replica *replication.Replica) {
 		reports[e] = report
 	})
 	for _, e := range t.entries {
-		if t.setEditors(e, reports[e], p.env.Clock.Now()) && !t.hasOnlyLocalOpen() {
+		if t.setEditors(e, reports[e], p.env.Clock.Now()) && !t.isTooBriefToMove() {
 			t.timer.RunWithin(0)
 		}
 	}
 }
 
-// hasOnlyLocalOpen reports whether the document has had at most one edit, and no editor at another site. That justifies no
+// isTooBriefToMove reports whether the document has had at most one edit, and no session at another site. That justifies no
 // move, and many opens end with it, so it needs no review.
-func (t *tracker) hasOnlyLocalOpen() bool {
+func (t *tracker) isTooBriefToMove() bool {
 	p := t.placer
-	return t.editCount <= 1 && len(t.entries) == 1 && t.entries[0].site == p.env.Self.Site && p.followsEditors() &&
-		!p.overlay.LocalSite().HasImpairedNode()
+	if t.editCount > 1 || len(t.entries) != 1 || !p.followsEditors() || p.overlay.LocalSite().HasImpairedNode() {
+		return false
+	}
+	only := t.entries[0]
+	return only.site == p.env.Self.Site || !only.hasSessions() && only.requestCount == 1
 }
 
 // HandleEditorLoss notes that a link failure is about to end the subscription of site.
