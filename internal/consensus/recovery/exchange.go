@@ -9,8 +9,8 @@ const (
 	// maxFingerprintCount fingerprints are 32 KiB, and take about 300 microseconds to answer.
 	maxFingerprintCount = 2048
 	// maxExchangeCallCount bounds what an exchange puts ahead of a link's other messages. At an RTT of
-	// 200 ms it allows 80,000 replicas a second.
-	maxExchangeCallCount = 8
+	// 200 ms it allows 160,000 replicas a second. Each document that is written before its answer needs a survey.
+	maxExchangeCallCount = 16
 )
 
 // exchange asks one peer, in one pass, whether it has the fingerprints of the closed replicas that the two share.
