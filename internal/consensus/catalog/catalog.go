@@ -189,6 +189,14 @@ func (c *Catalog) WriteState(key string, state *wire.ReplicaState) {
 	}
 }
 
+// WriteAndRelease is WriteState for a replica that is not loaded, and that no caller is likely to need again soon.
+func (c *Catalog) WriteAndRelease(key string, state *wire.ReplicaState) {
+	c.RevokeClaim(key)
+	written := c.writeEntry(key, state)
+	c.cache.forgetLast(written)
+	written.state = nil
+}
+
 func (c *Catalog) storeDirtyStates() {
 	for _, key := range c.dirtyKeys {
 		c.storeIfDirty(key)

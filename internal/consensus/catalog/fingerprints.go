@@ -57,6 +57,12 @@ func (f Fingerprint) Describes(key string, state *wire.ReplicaState) bool {
 	return f.Hash == computeHash(key, state)
 }
 
+// HasFingerprint reports whether the stored replica of key is a settled voter of a document, and has neither a tail nor a minimum to reach.
+func (c *Catalog) HasFingerprint(key string) bool {
+	found := c.entries.findEntry(key)
+	return found != nil && found.hash != 0
+}
+
 // ScanSummaries visits the next active replicas from cursor on, as many as suit one turn, and moves cursor past them.
 // It reports whether it has reached the end. visit must not change the catalog.
 func (c *Catalog) ScanSummaries(cursor *Cursor, visit func(Summary)) (isComplete bool) {

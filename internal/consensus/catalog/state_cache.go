@@ -25,7 +25,7 @@ func (c *Catalog) cacheState(e *entry, state *wire.ReplicaState) {
 	e.state = state
 }
 
-// forgetLast saves the purge a search for e, which has just been pinned.
+// forgetLast saves the purge a search for e, which has just been pinned or released.
 func (s *stateCache) forgetLast(e *entry) {
 	if last := len(s.cursors) - 1; last >= 0 && s.cursors[last] == (Cursor{e.position, e.getKey()}) {
 		s.cursors = s.cursors[:last]

@@ -84,11 +84,25 @@ func answerHeartbeat(heartbeat *wire.RaftMessage, last Position) Message {
 // AnswerWithoutCore returns the answer that a Core with state would give to message, if that step would change nothing.
 // Otherwise it returns false. That covers the heartbeats of the recorded owner to a follower whose whole log is applied.
 func AnswerWithoutCore(state *wire.ReplicaState, message *wire.RaftMessage) (answer Message, isAnswered bool) {
-	isFromOwner := message.Term == state.Term && state.Record.Epoch == state.Term && message.From == state.Record.OwnerId
-	if raftpb.MessageType(message.Type) != raftpb.MsgHeartbeat || !isFromOwner || state.HasTail {
+	if raftpb.MessageType(message.Type) != raftpb.MsgHeartbeat || !isFromRecordedOwner(state, message) || state.HasTail {
 		return Message{}, false
 	}
 	return answerHeartbeat(message, Position{state.CheckpointTerm, state.CheckpointIndex}), true
+}
+
+// AppendWithoutCore returns the response that a Core with state would give to message, if that step would only append the
+// entries. Otherwise it returns false. That covers the next entries of the recorded owner for a follower whose whole log is applied.
+func AppendWithoutCore(state *wire.ReplicaState, message *wire.RaftMessage) (response Response, isAppended bool) {
+	last := Position{state.CheckpointTerm, state.CheckpointIndex}
+	if raftpb.MessageType(message.Type) != raftpb.MsgApp || !isFromRecordedOwner(state, message) || state.HasTail || len(message.Entries) == 0 ||
+		(Position{message.LogTerm, message.Index}) != last || state.Commit != last.Index || message.Commit > last.Index {
+		return Response{}, false
+	}
+	return Response{Type: raftpb.MsgAppResp, To: message.From, Term: state.Term, Index: last.Index + uint64(len(message.Entries))}, true
+}
+
+func isFromRecordedOwner(state *wire.ReplicaState, message *wire.RaftMessage) bool {
+	return message.Term == state.Term && state.Record.Epoch == state.Term && message.From == state.Record.OwnerId
 }
 
 // LearnCommit commits up to a position that another replica knows to be committed, and reports whether

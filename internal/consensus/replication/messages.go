@@ -87,6 +87,9 @@ func (e *Engine) handleWhileClosed(from *link.Peer, key string, message *wire.Ra
 		}
 		return !message.Urgent
 	}
+	if e.appendWhileClosed(from, key, state, message) {
+		return true
+	}
 	answer, isAnswered := raft.AnswerWithoutCore(state, message)
 	if !isAnswered || location.IsRemoved(state.Record.Configuration, message.From) {
 		return false

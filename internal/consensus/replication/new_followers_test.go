@@ -23,6 +23,19 @@ func newEvictedFixture(t *testing.T) fixture {
 	return f
 }
 
+func TestClosedFollowerAcknowledgesTheFirstEditOfAResumedTermAfterItsSync(t *testing.T) {
+	f := newEvictedFixture(t)
+	f.receiveCloseNotice(2)
+	edit := &wire.RaftMessage{From: 2, Term: 2, LogTerm: 2, Index: 3, Commit: 3, Entries: []*wire.Entry{{Term: 2, Index: 4, Data: []byte("edit")}}}
+	f.receiveMessage(raftpb.MsgApp, edit)
+	require.Nil(t, f.engine.Find(f.key))
+	require.Empty(t, f.endTurn())
+	require.EqualValues(t, 4, f.syncDisk()[0].Index)
+	state := f.engine.catalog.FindState(f.key)
+	f.engine.tails.forgetTail(state)
+	require.Len(t, f.engine.Load(f.key).log.Unapplied(), 1, "the store has the tail")
+}
+
 func TestEvictedFollowerAppliesItsTailAtTheCloseNotice(t *testing.T) {
 	f := newEvictedFixture(t)
 	f.receiveCloseNotice(2)
