@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -13,6 +14,9 @@ const (
 	// A comparison lets the open groups and the recoveries of both nodes go first, within these bounds.
 	minComparisonDelay = time.Second
 	maxComparisonDelay = 10 * time.Second
+	// From a delay of maxComparisonLoad, the requests that have waited for the peer go first too. Each document that they
+	// write has no fingerprint until it closes, and would need a survey.
+	maxComparisonLoad = time.Millisecond
 	// resetComparisonDelay limits the passes that an unstable link causes.
 	resetComparisonDelay = 20 * time.Second
 )
@@ -66,7 +70,8 @@ func (r *Recovery) scheduleComparison(peer *link.Peer) {
 
 func (r *Recovery) compareAfterRecovery(peer *link.Peer, deadline time.Duration) {
 	r.env.Clock.AfterFunc(minComparisonDelay, func() {
-		if (peer.IsRecovering() || r.links.Self().IsRecovering()) && r.env.Clock.Now() < deadline {
+		isLoaded := r.env.Admission.GetDelay(admission.Read) >= maxComparisonLoad
+		if (peer.IsRecovering() || r.links.Self().IsRecovering() || isLoaded) && r.env.Clock.Now() < deadline {
 			r.compareAfterRecovery(peer, deadline)
 			return
 		}
