@@ -153,6 +153,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [simulated-overload.md](decisions/simulated-overload.md): how the simulator charges CPU time, the collapses that it reproduces, and what it found.
 - [spin-models.md](decisions/spin-models.md): exhaustive models of creation, the replica life cycle, recovery and forwarding.
 - [independent-check.md](decisions/independent-check.md): checking the promises from outside, against what clients sent and received.
+- [promises.md](decisions/promises.md): what the brief and the documentation promise, and the check of each.
 - [editor-check.md](decisions/editor-check.md): checking the editors' interfaces from outside, and the faults that it found.
 - [emulation.md](decisions/emulation.md): giving real processes wide-area delays without root.
 - [tcp-emulation.md](decisions/tcp-emulation.md): packet loss and congestion windows, compared with the kernel.

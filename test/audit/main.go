@@ -11,6 +11,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,8 +23,8 @@ import (
 	"github.com/bivane/fabric/test/audit/load"
 )
 
-// promisedTimeouts are those of P5 and I10.
-var promisedTimeouts = check.Timeouts{Recovery: 10 * time.Second, Response: 5 * time.Second}
+// promisedTimeouts are those of P5, I10 and the change feed.
+var promisedTimeouts = check.Timeouts{Recovery: 10 * time.Second, Response: 5 * time.Second, Feed: 30 * time.Second}
 
 const defaultReplicaCount = 3
 
@@ -33,12 +34,17 @@ type options struct {
 	output     io.Writer
 	mustRevive bool
 	hasTokens  bool
+	// lostDomainCount is the most failure domains that the run destroys or removes.
+	lostDomainCount int
+	// archiveInterval, unless it is 0, is the nodes' setting. Documents are then restored from the archive.
+	archiveInterval time.Duration
 	// oldBinary, unless it is empty, starts the cluster, which is then upgraded to Binary.
 	oldBinary string
 }
 
 func main() {
 	o := &options{timeouts: promisedTimeouts, output: os.Stdout}
+	o.FeedDelay = promisedTimeouts.Feed
 	root := &cobra.Command{Use: "audit", Short: "Check the fabric's promises from the clients' side", SilenceUsage: true}
 	root.PersistentFlags().Uint64Var(&o.Seed, "seed", 1, "seed of the load and the faults")
 	root.PersistentFlags().Float64Var(&o.Scale, "scale", 1, "multiplier of the numbers of clients and documents")
@@ -96,7 +102,9 @@ func newLocalCommand(o *options) *cobra.Command {
 	command.Flags().DurationVar(&plan.RoundDuration, "round-duration", 20*time.Second, "duration of the faults of one round")
 	command.Flags().IntVar(&plan.RemovalCount, "removals", 0, "number of rounds that remove a site")
 	command.Flags().BoolVar(&plan.HasOverload, "overload", false, "give the nodes the smallest memory_mb, and throttle their CPU during the rounds")
-	command.Flags().BoolVar(&o.hasTokens, "tokens", false, "make the nodes require tokens, and write as several subjects")
+	command.Flags().BoolVar(&plan.HasFullDisks, "full-disks", false, "fill disks during the rounds")
+	command.Flags().BoolVar(&o.hasTokens, "tokens", false, "make the nodes require tokens, write as several subjects, and revoke some")
+	command.Flags().DurationVar(&o.archiveInterval, "archive-interval", 0, "set the nodes' archive_interval, and restore from the archive after the load")
 	command.Flags().BoolVar(&o.mustRevive, "revive", false, "after the rounds, destroy a majority of sites of some documents and revive them")
 	command.Flags().StringVar(&o.oldBinary, "upgrade-from", "", "the previous release's executable, from which the cluster is upgraded during the rounds")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -116,7 +124,10 @@ func (o *options) auditLocalCluster(devArguments []string, plan faults.Plan) err
 	}
 	defer faultLog.Close()
 	if o.oldBinary != "" {
-		plan.NewBinary = o.Binary
+		plan.NewBinary, o.IsUpgrading = o.Binary, true
+	}
+	if o.archiveInterval != 0 {
+		devArguments = append(devArguments, "--archive-interval", o.archiveInterval.String())
 	}
 	cluster, err := faults.StartCluster(cmp.Or(o.oldBinary, o.Binary), filepath.Join(o.OutputDirectory, "cluster"),
 		append([]string{"--sites", "8", "--base-port", "0"}, devArguments...), log.New(faultLog, "", log.Lmicroseconds|log.LUTC))
@@ -143,8 +154,10 @@ func (o *options) auditLocalCluster(devArguments []string, plan faults.Plan) err
 	}
 	// The previous release has no archive, and a revival undoes edits that the history has shown.
 	o.IsRemoved, o.HasArchive = cluster.IsRemoved, o.oldBinary == "" && !o.mustRevive
+	o.lostDomainCount = plan.RemovalCount
 	if o.mustRevive {
 		o.MajorityLoss = cluster
+		o.lostDomainCount += o.ReplicaCount/2 + 1
 	}
 	return o.auditCluster(cluster.GetClusterFile(), func(reportHeal func(bool)) error { return cluster.InjectFaults(plan, reportHeal) })
 }
@@ -156,6 +169,9 @@ func (o *options) createTokens(cluster *faults.Cluster) ([]string, error) {
 		token, signingErr := cluster.SignToken(subject)
 		err = errors.Join(err, signingErr)
 		return token
+	}
+	if !o.IsUpgrading {
+		o.SignToken = cluster.SignToken
 	}
 	token := signToken("auditor")
 	o.TokenFile, o.TokenWithoutSubject, o.TokenOfOtherSubject = filepath.Join(o.OutputDirectory, "audit.token"), signToken(""), signToken("other")
@@ -169,8 +185,35 @@ func (o *options) auditCluster(clusterFile string, schedule load.Schedule) (err 
 	if err := os.MkdirAll(o.OutputDirectory, 0o755); err != nil {
 		return err
 	}
+	o.ResidencyLabel = selectLabel(o.Nodes, o.ReplicaCount+o.lostDomainCount)
+	if o.archiveInterval != 0 {
+		directory, err := filepath.Abs(filepath.Dir(clusterFile))
+		if err != nil {
+			return err
+		}
+		o.ArchiveURLs, o.ArchiveDelay = map[string]string{"": "file://" + directory + "/archive"}, o.archiveInterval+o.timeouts.Recovery
+		if o.ResidencyLabel != "" {
+			o.ArchiveURLs[o.ResidencyLabel] = o.ArchiveURLs[""] + "-" + o.ResidencyLabel
+		}
+	}
 	events, err := load.Run(o.Config, schedule)
 	return errors.Join(err, history.WriteFile(filepath.Join(o.OutputDirectory, "record.jsonl"), events), o.checkRecord(events))
+}
+
+// selectLabel returns the first label that at least minDomainCount failure domains have, or "".
+func selectLabel(nodes []load.Node, minDomainCount int) string {
+	domains := map[string][]string{}
+	for _, node := range nodes {
+		for _, label := range node.Labels {
+			if !slices.Contains(domains[label], node.FailureDomain) {
+				domains[label] = append(domains[label], node.FailureDomain)
+			}
+			if len(domains[label]) >= minDomainCount {
+				return label
+			}
+		}
+	}
+	return ""
 }
 
 func readNodes(clusterFile string) ([]load.Node, error) {

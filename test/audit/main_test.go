@@ -16,11 +16,12 @@ import (
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	require.Contains(t, runAudit(t, &options{}, 1), "History complete")
+	requireRules(t, runAudit(t, &options{}, 1),
+		"History complete", "Residency sites", "Residency disks", "Hocuspocus saved", "Broadcast at_most_once", "Listing complete", "Feed content")
 }
 
 func TestPromisesHoldUnderFaultsWithTokens(t *testing.T) {
-	require.Contains(t, runAudit(t, &options{hasTokens: true}, 1), "API client_id_taken")
+	requireRules(t, runAudit(t, &options{hasTokens: true}, 1), "API client_id_taken", "Revocation refuses", "Revocation ends_sessions")
 }
 
 func TestPromisesHoldUnderFaultsDuringAnUpgrade(t *testing.T) {
@@ -35,16 +36,20 @@ func runAudit(t *testing.T, o *options, roundCount int) string {
 
 	report := &strings.Builder{}
 	// Other tests share the CPU, so the promised durations are checked only by the command.
-	timeouts := check.Timeouts{Recovery: 2 * time.Minute, Response: 2 * time.Minute}
+	timeouts := check.Timeouts{Recovery: 2 * time.Minute, Response: 2 * time.Minute, Feed: 2 * time.Minute}
 	config := load.Config{Seed: 2, Scale: 0.2, ReplicaCount: defaultReplicaCount, Binary: binary, OutputDirectory: t.TempDir()}
 	o.Config, o.timeouts, o.output = config, timeouts, report
 	err = o.auditLocalCluster([]string{"--sites", "6"}, faults.Plan{Seed: 2, RoundCount: roundCount, RoundDuration: 10 * time.Second})
 	require.NoError(t, err, report.String())
-	for _, rule := range []string{
+	requireRules(t, report.String(),
 		"P1 final_read", "P2 linearizable_read", "P5 writable", "P5 subscription_continues", "API snapshot_never_reverts", "Yjs converges",
 		"API already_applied", "P1 saved_edit_is_stored", "Yjs atomic",
-	} {
-		require.Contains(t, report.String(), rule)
-	}
+	)
 	return report.String()
+}
+
+func requireRules(t *testing.T, report string, rules ...string) {
+	for _, rule := range rules {
+		require.Contains(t, report, rule)
+	}
 }

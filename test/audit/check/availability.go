@@ -17,7 +17,7 @@ var expectedStatuses = map[string]int{
 	"not_initialized": 503, "upload_timeout": 503, "in_progress": 503, "overloaded": 429, "disk_full": 507,
 	"not_found": 404, "deleted": 410, "client_seq_gap": 409, "client_seq_reused": 409, "already_applied": 409,
 	"expected_seq_mismatch": 409, "snapshot_beyond_end": 409, "move_refused": 409, "history_changed": 409,
-	"client_id_taken": 403,
+	"client_id_taken": 403, "residency_conflict": 403, "token_revoked": 401,
 }
 
 // checkRecovery requires a prompt result for each edit that was pending at a heal or probes it.
@@ -54,32 +54,35 @@ func findResolutionTime(attempts []*history.Event) time.Duration {
 	return refusedAt
 }
 
-// getResponseDelay ends at the first byte of a read, whose transfer may take any time, and at the result of any other request.
-func getResponseDelay(event *history.Event) time.Duration {
-	if event.FirstByteAt > 0 && (event.Kind == history.Read || event.Kind == history.ReadVersion) {
-		return event.FirstByteAt - event.Start
+// checkDuration requires a prompt result, or from a read with content a prompt first byte. A fault may stall the rest of
+// that content, but only until the next recovery timeout.
+func (c *checker) checkDuration(event *history.Event) {
+	answeredAt := event.End
+	if event.FirstByteAt > 0 && event.Kind.IsRead() && (event.Limit == nil || *event.Limit > 0) {
+		answeredAt = event.FirstByteAt
+		deadline := c.findRecoveryDeadline(answeredAt + c.timeouts.Response)
+		c.expectTrue(event.End <= deadline, "API read_ends", event, "the first byte arrived at %v, and the rest was due at %v", answeredAt, deadline)
 	}
-	return event.End - event.Start
+	c.expectTrue(answeredAt-event.Start <= c.timeouts.Response || c.wasNodeSilent(event), "API no_hang", event,
+		"the request took %v at a node that answered other requests", answeredAt-event.Start)
 }
 
-func (d *document) checkErrors() {
-	for _, event := range d.events {
+func (c *checker) checkErrors(events []*history.Event) {
+	for _, event := range events {
 		if event.Subscriber == "" {
-			delay := getResponseDelay(event)
-			d.expectTrue(delay <= d.timeouts.Response || d.wasNodeSilent(event), "API no_hang", event,
-				"the request took %v at a node that answered other requests", delay)
+			c.checkDuration(event)
 		}
 		refusal := event.Error
 		if refusal == nil || refusal.Code == history.NoResponse || event.Kind == history.Closed && history.IsTokenEnd(refusal.Code) {
 			continue
 		}
 		status := expectedStatuses[refusal.Code]
-		isRetryable := status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
+		isRetryable := status >= http.StatusInternalServerError || status == http.StatusTooManyRequests
 		isDocumented := status != 0 && refusal.Retryable == isRetryable && (refusal.RetryAfterMS > 0) == isRetryable
 		if event.Protocol == history.HTTP {
 			isDocumented = isDocumented && refusal.Status == status && refusal.HasRetryHeader == isRetryable
 		}
-		d.expectTrue(isDocumented, "API documented_error", event, "unexpected code, status or retry hint: %+v", *refusal)
+		c.expectTrue(isDocumented, "API documented_error", event, "unexpected code, status or retry hint: %+v", *refusal)
 	}
 }
 

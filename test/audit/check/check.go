@@ -18,6 +18,8 @@ type Timeouts struct {
 	Recovery time.Duration
 	// Response is the time in which a running node answers a request.
 	Response time.Duration
+	// Feed is the time in which a change reaches the change feed.
+	Feed time.Duration
 }
 
 // Violation is one broken promise.
@@ -41,8 +43,11 @@ type checker struct {
 	timeouts       Timeouts
 	replicaCount   int
 	failureDomains map[string]string
-	heals          []time.Duration
-	silences       map[string][]*history.Event
+	// label is the residency of resident documents, and labelledSites has the sites with it.
+	label         string
+	labelledSites map[string]bool
+	heals         []time.Duration
+	silences      map[string][]*history.Event
 }
 
 // document is the part of a record that concerns one name.
@@ -59,6 +64,7 @@ type document struct {
 	attempts    map[editKey][]*history.Event
 	// undoneEdits has the edits whose result a revival has undone.
 	undoneEdits map[editKey]bool
+	isRevived   bool
 	// sentSnapshots has each snapshot that a client may have stored.
 	sentSnapshots map[snapshotKey]effectInterval
 	// These are the first times at which the document was seen to exist, a deletion was sent, and it
@@ -70,14 +76,20 @@ type document struct {
 func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 	c := &checker{
 		Result: Result{CheckCounts: map[string]int{}}, timeouts: timeouts,
-		failureDomains: map[string]string{}, silences: map[string][]*history.Event{},
+		failureDomains: map[string]string{}, labelledSites: map[string]bool{}, silences: map[string][]*history.Event{},
 	}
 	eventsByDocument := map[string][]*history.Event{}
+	var diskSearches, indexRequests []*history.Event
 	for _, event := range slices.SortedStableFunc(slices.Values(events), func(a, b *history.Event) int { return cmp.Compare(a.End, b.End) }) {
 		switch event.Kind {
 		case history.Member:
 			c.failureDomains[event.Site] = event.FailureDomain
 			c.replicaCount = event.ReplicaCount
+			c.label, c.labelledSites[event.Site] = cmp.Or(c.label, event.Label), event.Label != ""
+		case history.DiskSearch:
+			diskSearches = append(diskSearches, event)
+		case history.List, history.Poll:
+			indexRequests = append(indexRequests, event)
 		case history.Heal:
 			c.heals = append(c.heals, event.End)
 		case history.Silence:
@@ -86,8 +98,11 @@ func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 			eventsByDocument[event.Document] = append(eventsByDocument[event.Document], event)
 		}
 	}
+	var documents []*document
 	for _, id := range slices.Sorted(maps.Keys(eventsByDocument)) {
 		d := &document{checker: c, id: id, events: eventsByDocument[id]}
+		documents = append(documents, d)
+		d.checkResidency()
 		copies := d.extractCopies()
 		versionReads := d.extractVersionReads()
 		d.applyRevival()
@@ -109,14 +124,29 @@ func VerifyRecord(events []*history.Event, timeouts Timeouts) Result {
 		d.checkReplicas()
 		d.checkRouting()
 		d.checkRecovery()
-		d.checkErrors()
+		d.checkErrors(d.events)
+		d.checkRevocation()
+		d.checkBroadcasts()
 		d.checkYjs()
 		d.checkVersions(versionReads)
 		for _, events := range copies {
 			d.checkCopy(events)
 		}
 	}
+	c.checkDisks(diskSearches)
+	c.checkErrors(indexRequests)
+	c.checkIndex(documents, indexRequests)
 	return c.Result
+}
+
+// findRecoveryDeadline returns the end of the first recovery timeout that does not end before earliest.
+func (c *checker) findRecoveryDeadline(earliest time.Duration) time.Duration {
+	for _, heal := range c.heals {
+		if heal+c.timeouts.Recovery >= earliest {
+			return heal + c.timeouts.Recovery
+		}
+	}
+	return never
 }
 
 func (c *checker) expectTrue(condition bool, rule string, event *history.Event, format string, arguments ...any) {
@@ -138,5 +168,5 @@ func (d *document) selectSuccesses(kinds ...history.Kind) (events []*history.Eve
 
 // mayHaveEffect reports whether the request succeeded or has an unknown outcome, and was allowed to succeed.
 func mayHaveEffect(event *history.Event) bool {
-	return (event.Error == nil || event.Error.Retryable) && !event.HasOtherHistory && !event.IsFenced
+	return (event.Error == nil || event.Error.Retryable) && !event.HasOtherHistory && !event.HasOtherLabel && !event.IsFenced
 }

@@ -16,7 +16,7 @@ import (
 type record map[string]*h.Event
 
 func (r record) verifyEvents() Result {
-	return VerifyRecord(slices.Collect(maps.Values(r)), Timeouts{Recovery: 10 * time.Second, Response: 5 * time.Second})
+	return VerifyRecord(slices.Collect(maps.Values(r)), Timeouts{Recovery: 10 * time.Second, Response: 5 * time.Second, Feed: 30 * time.Second})
 }
 
 func newAck(seq uint64) h.Response {
@@ -56,9 +56,10 @@ func buildValidRecord() record {
 		event := add(name, kind, h.Request{}, response)
 		event.Protocol, event.Subscriber, event.Spans = protocol, subscriber, spans
 	}
-	for site, domain := range map[string]string{"a": "A", "a2": "A", "b": "B", "c": "C"} {
-		r[site] = &h.Event{Kind: h.Member, Site: site, FailureDomain: domain, ReplicaCount: 3}
+	for site, domain := range map[string]string{"a": "A", "a2": "A", "b": "B", "c": "C", "far": "F"} {
+		r[site] = &h.Event{Kind: h.Member, Site: site, FailureDomain: domain, ReplicaCount: 3, Request: h.Request{Label: "near"}}
 	}
+	r["far"].Label = ""
 
 	document = "notes"
 	first, second := h.Edit{Seq: 1, ClientID: "w", ClientSeq: 1, Digest: "x"}, h.Edit{Seq: 2, ClientID: "w", ClientSeq: 2, Digest: "y"}
@@ -102,6 +103,24 @@ func buildValidRecord() record {
 	addMessage("presence", h.Presence, h.Native, "left", h.Response{}, nil)
 	r["right"].Digest, r["presence"].ClientID, r["presence"].Digest = "p", "right", "p"
 
+	addMessage("broadcast", h.Broadcast, h.Native, "left", h.Response{}, nil)
+	addMessage("received", h.BroadcastDelivery, h.Native, "right", h.Response{}, nil)
+	r["broadcast"].Digest, r["received"].Digest, r["received"].ClientID = "b", "b", "left"
+
+	document = "resident-1"
+	add("labelled", h.Append, h.Request{ClientID: "w", ClientSeq: 1, Digest: "x", Label: "near"}, newAck(1))
+	add("other label", h.Append, h.Request{Digest: "y", Label: "far", HasOtherLabel: true}, newRefusal("residency_conflict", 0, 0))
+	add("resident location", h.Locate, h.Request{}, newLocation(2, "a")).Residency = "near"
+	add("resident final", h.Read, h.Request{IsFinal: true}, newPage(first))
+
+	document = "revoked"
+	add("revoked creation", h.Create, h.Request{}, h.Response{Created: true})
+	add("revoke", h.Revoke, h.Request{}, h.Response{})
+	addMessage("old session", h.TokenSession, h.Native, "user", h.Response{}, nil)
+	r["old session"].HasOldToken = true
+	delayEvent(add("old token", h.Read, h.Request{HasOldToken: true}, newRefusal("token_revoked", 0, 0)), time.Minute)
+	add("revoked final", h.Read, h.Request{IsFinal: true}, newAck(0))
+
 	document = "moved"
 	add("creator", h.Append, h.Request{Digest: "x"}, newAck(1)).Protocol = h.GoLibrary
 	add("saved", h.Saved, h.Request{Digest: "x"}, h.Response{})
@@ -141,10 +160,31 @@ func buildValidRecord() record {
 	addMessage("sync", h.YjsSync, h.Yjs, "late", h.Response{}, newInsertion(7, 0))
 	addMessage("replace", h.YjsSend, h.Yjs, "author", h.Response{}, append(newInsertion(7, 1), deletion))
 	addMessage("replacement", h.YjsDelivery, h.Yjs, "late", h.Response{}, r["replace"].Spans)
+	addMessage("provider send", h.YjsSend, h.Hocuspocus, "provider", h.Response{}, newInsertion(8, 0))
+	addMessage("provider sync", h.YjsSync, h.Hocuspocus, "provider", h.Response{}, slices.Concat(newInsertion(7, 0), r["replace"].Spans))
+	addMessage("other sync", h.YjsSync, h.Yjs, "other", h.Response{}, r["provider sync"].Spans)
+	addMessage("provider saved", h.YjsSaved, h.Hocuspocus, "provider", h.Response{}, newInsertion(8, 0))
+	addMessage("provider drain", h.Drain, h.Hocuspocus, "provider", h.Response{}, nil)
 	add("yjs page", h.Read, h.Request{IsFinal: true}, newPage(h.Edit{Seq: 1, ClientID: "gateway", ClientSeq: 1, Digest: "u"}))
-	addMessage("yjs final", h.YjsSync, h.HTTP, "final", h.Response{}, slices.Concat(newInsertion(7, 0), r["replace"].Spans))
+	addMessage("yjs final", h.YjsSync, h.HTTP, "final", h.Response{}, slices.Concat(r["provider sync"].Spans, newInsertion(8, 0)))
 	r["yjs final"].IsFinal = true
+
+	document = ""
+	add("near disk", h.DiskSearch, h.Request{}, h.Response{}).Site = "a"
+	add("far disk", h.DiskSearch, h.Request{}, h.Response{}).Site = "far"
+	r["near disk"].HasResidentContent = true
+	summaries := []h.Summary{
+		{ID: "erased", Deleted: true}, {ID: "moved", Seq: 1}, {ID: "notes", Seq: 2}, {ID: "resident-1", Seq: 1},
+		{ID: "revived", Seq: 1}, {ID: "revoked"}, {ID: "shared", Seq: 1}, {ID: "text.yjs", Seq: 1},
+	}
+	add("list", h.List, h.Request{AfterID: "moved", Limit: new(uint32(2))}, h.Response{Documents: slices.Clone(summaries[2:4]), More: true})
+	delayEvent(add("poll", h.Poll, h.Request{IsFinal: true}, h.Response{Changes: summaries}), time.Minute)
+	delayEvent(add("final list", h.List, h.Request{IsFinal: true}, h.Response{Documents: slices.Clone(summaries[1:])}), time.Minute)
 	return r
+}
+
+func delayEvent(event *h.Event, delay time.Duration) {
+	event.Start, event.End = event.Start+delay, event.End+delay
 }
 
 // plantedViolations is keyed by the rule that must report the change, and a description.
@@ -228,15 +268,55 @@ var plantedViolations = map[string]func(record){
 	"Backup applied_once: lost window":     func(r record) { r["copy retry"].Seq = 3 },
 	"Revival bounded_loss: old edit":       func(r record) { r["revival"].Start, r["revival"].End = 2*time.Second, 3*time.Second },
 	"P1 final_read: kept seq is lost":      func(r record) { r["revival"].Seq = 2 },
-	"Yjs gapless: skipped clock":           func(r record) { r["update"].Spans = newInsertion(7, 1) },
-	"Yjs content: changed text":            func(r record) { r["update"].Spans[0].Digest = "z" },
-	"Yjs content: collected live text":     func(r record) { r["replacement"].Spans[0].Digest = "" },
-	"Yjs atomic: only the deletion":        func(r record) { r["replacement"].Spans = r["replace"].Spans[1:] },
-	"Yjs atomic: only the insertion":       func(r record) { r["replacement"].Spans = r["replace"].Spans[:1] },
-	"Yjs insertions_first: offline edit":   func(r record) { r["replace"].Connection, r["replacement"].Subscriber = 1, "new" },
-	"Yjs synced: stale":                    func(r record) { r["sync"].Spans = nil },
-	"Yjs converges: stalled":               func(r record) { r["yjs drain"].Subscriber = "stalled" },
-	"Yjs update_is_stored: dropped":        func(r record) { r["yjs final"].Spans = newInsertion(7, 0) },
+	"API no_hang: read without content": func(r record) {
+		r["read"].Limit, r["read"].FirstByteAt = new(uint32(0)), r["read"].End
+		r["read"].End += 6 * time.Second
+	},
+	"API read_ends: stalled content": func(r record) { r["read"].FirstByteAt = r["read"].End; r["read"].End += 11 * time.Second },
+	"Residency sites: ack":           func(r record) { r["labelled"].StoredAt = []string{"a", "far"} },
+	"Residency sites: replica":       func(r record) { r["resident location"].Replicas[2].Site = "far" },
+	"Residency sites: owner of a copy": func(r record) {
+		r["far copy"] = new(*r["resident final"])
+		r["far copy"].CopyPrefix, r["far copy"].Owner = "copy/", "far"
+	},
+	"Residency kept: dropped":            func(r record) { r["resident location"].Residency = "" },
+	"Residency kept: added":              func(r record) { r["locate"].Residency = "near" },
+	"Residency conflict: accepted":       func(r record) { r["other label"].Response = newAck(2) },
+	"Residency conflict: spurious":       func(r record) { r["other label"].HasOtherLabel = false },
+	"Residency disks: other site":        func(r record) { r["far disk"].HasResidentContent = true },
+	"Residency disks: found nowhere":     func(r record) { r["near disk"].HasResidentContent = false },
+	"Revocation refuses: accepted":       func(r record) { r["old token"].Response = newAck(0) },
+	"Revocation ends_sessions: open":     func(r record) { r["old session"].End += 11 * time.Second },
+	"Revocation scope: new token":        func(r record) { r["old token"].HasOldToken = false },
+	"Revocation scope: not sent":         func(r record) { delete(r, "revoke") },
+	"Broadcast was_sent: changed":        func(r record) { r["received"].Digest = "z" },
+	"Broadcast was_sent: other subject":  func(r record) { r["received"].Subject = "bob" },
+	"Broadcast at_most_once: repeated":   func(r record) { r["repeated"] = r["received"] },
+	"Broadcast at_most_once: echo":       func(r record) { r["received"].Subscriber = "left" },
+	"Hocuspocus saved: early":            func(r record) { delayEvent(r["other sync"], 3*time.Millisecond+time.Microsecond) },
+	"Hocuspocus count_ends: no ack":      func(r record) { delete(r, "provider saved") },
+	"Listing complete: omitted":          func(r record) { r["list"].Documents = r["list"].Documents[1:] },
+	"Listing complete: no more":          func(r record) { r["list"].More = false },
+	"Listing complete: no last page":     func(r record) { delete(r, "final list") },
+	"Listing content: unknown ID":        func(r record) { r["list"].Documents[1].ID = "other" },
+	"Listing content: order":             func(r record) { slices.Reverse(r["list"].Documents) },
+	"Listing content: deleted":           func(r record) { r["final list"].Documents = r["poll"].Changes },
+	"Listing content: refused creation":  func(r record) { r["labelled"].HasOtherLabel = true },
+	"Feed complete: omitted":             func(r record) { r["poll"].Changes = slices.Delete(r["poll"].Changes, 5, 6) },
+	"Feed complete: last edit":           func(r record) { r["poll"].Changes[2].Seq = 1 },
+	"Feed complete: deletion":            func(r record) { r["poll"].Changes[0] = h.Summary{ID: "erased", Seq: 1} },
+	"Feed complete: no last page":        func(r record) { r["poll"].More = true },
+	"Feed content: spurious deletion":    func(r record) { r["poll"].Changes[1].Deleted = true },
+	"Feed content: uncommitted seq":      func(r record) { r["poll"].Changes[2].Seq = 3; delayEvent(r["final"], time.Hour) },
+	"Yjs gapless: skipped clock":         func(r record) { r["update"].Spans = newInsertion(7, 1) },
+	"Yjs content: changed text":          func(r record) { r["update"].Spans[0].Digest = "z" },
+	"Yjs content: collected live text":   func(r record) { r["replacement"].Spans[0].Digest = "" },
+	"Yjs atomic: only the deletion":      func(r record) { r["replacement"].Spans = r["replace"].Spans[1:] },
+	"Yjs atomic: only the insertion":     func(r record) { r["replacement"].Spans = r["replace"].Spans[:1] },
+	"Yjs insertions_first: offline edit": func(r record) { r["replace"].Connection, r["replacement"].Subscriber = 1, "new" },
+	"Yjs synced: stale":                  func(r record) { r["sync"].Spans = nil },
+	"Yjs converges: stalled":             func(r record) { r["yjs drain"].Subscriber = "stalled" },
+	"Yjs update_is_stored: dropped":      func(r record) { r["yjs final"].Spans = newInsertion(7, 0) },
 }
 
 func TestValidRecordHasNoViolation(t *testing.T) {

@@ -19,7 +19,7 @@ func (d *document) buildLifeCycle() {
 		if event.GetCode() == "deleted" || event.Kind == history.Delete && event.Error == nil {
 			d.deletedAt = min(d.deletedAt, event.End)
 		}
-		isResponse := event.Kind != history.YjsSend && event.Kind != history.Drain && event.Kind != history.Attachment
+		isResponse := !slices.Contains([]history.Kind{history.YjsSend, history.Broadcast, history.Drain, history.Attachment}, event.Kind)
 		if event.GetCode() == "deleted" || event.Error == nil && isResponse {
 			d.existedAt = min(d.existedAt, event.End)
 		}
@@ -51,11 +51,15 @@ func (d *document) checkLifeCycle() {
 // checkCreationWasSent requires that refused HTTP appends create nothing. A native append opens an editor's session,
 // which creates the document. So does a y-websocket connection, which is recorded only if it succeeds.
 func (d *document) checkCreationWasSent() {
-	if d.existedAt == never || history.IsYjsDocument(d.id) {
-		return
+	if d.existedAt != never {
+		d.expectTrue(d.mayExistAt(d.existedAt), "I6 creation_was_sent", d.events[0],
+			"the document existed at %v, and every append sent by then got a terminal error", d.existedAt)
 	}
-	d.expectTrue(slices.ContainsFunc(d.events, func(e *history.Event) bool {
+}
+
+func (d *document) mayExistAt(at time.Duration) bool {
+	return history.IsYjsDocument(d.id) || slices.ContainsFunc(d.events, func(e *history.Event) bool {
 		mayCreate := e.Kind == history.Create || e.Kind == history.Append && (e.Protocol != history.HTTP || mayHaveEffect(e))
-		return mayCreate && e.Start < d.existedAt
-	}), "I6 creation_was_sent", d.events[0], "the document existed at %v, and every append sent by then got a terminal error", d.existedAt)
+		return mayCreate && e.Start < at
+	})
 }

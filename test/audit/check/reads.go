@@ -98,7 +98,7 @@ func (d *document) checkSnapshotContent(event *history.Event) {
 func (d *document) checkSubscriptions() {
 	receivedSeqs, firstEvents := map[string]*watermark{}, map[string]*history.Event{}
 	for _, event := range d.events {
-		if event.Protocol == history.Yjs || event.Subscriber == "" {
+		if event.Protocol == history.Yjs || event.Protocol == history.Hocuspocus || event.Subscriber == "" {
 			continue
 		}
 		if firstEvents[event.Subscriber] == nil {

@@ -31,7 +31,7 @@ func (d *document) applyRevival() {
 			}
 			events = append(events, event)
 		}
-		d.events = events
+		d.events, d.isRevived = events, true
 		d.expectTrue(revival.Seq >= safeSeq, "Revival bounded_loss", revival, "seq %d was observed %v before the failure", safeSeq, maxRevivalLoss)
 	}
 }

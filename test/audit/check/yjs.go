@@ -21,6 +21,10 @@ func (t yjsTimeline) getStateBefore(at time.Duration) history.YjsState {
 	return state
 }
 
+func (t yjsTimeline) selectKind(kind history.Kind) yjsTimeline {
+	return slices.DeleteFunc(slices.Clone(t), func(event *history.Event) bool { return event.Kind != kind })
+}
+
 type yjsPosition struct {
 	history.YjsKey
 	clock uint64
@@ -38,6 +42,8 @@ type yjsDocument struct {
 	sent history.YjsState
 	// stored has each update from when it was acknowledged or a client other than its author received it.
 	stored yjsTimeline
+	// saved has each update from when a Hocuspocus provider showed it as saved.
+	saved yjsTimeline
 	// firstPositions has where each connection's updates began. Its deletions may overtake those of an earlier
 	// connection, which the client resends only in sync step 2.
 	firstPositions map[yjsPosition]bool
@@ -70,6 +76,8 @@ func (y *yjsDocument) indexEvents() {
 		switch event.Kind {
 		case history.Append:
 			y.addChange(event.Spans)
+		case history.YjsSaved:
+			y.saved = append(y.saved, event)
 		case history.YjsSend:
 			y.addChange(event.Spans)
 			for _, span := range event.Spans {
@@ -111,6 +119,10 @@ func (y *yjsDocument) checkSubscriber(timeline yjsTimeline) {
 			y.checkCatchUp("Yjs converges", timeline[0], event, func(receivedAt, storedAt time.Duration) bool {
 				return timeline.getStateBefore(receivedAt).Contains(y.stored.getStateBefore(storedAt))
 			})
+			if event.Protocol == history.Hocuspocus {
+				sent, saved := timeline.selectKind(history.YjsSend).getStateBefore(never), timeline.selectKind(history.YjsSaved).getStateBefore(never)
+				y.expectTrue(saved.Contains(sent), "Hocuspocus count_ends", event, "the provider sent %v, and shows only %v as saved", sent, saved)
+			}
 		case history.YjsDelivery:
 			y.checkContent(event, state)
 		case history.YjsSync:
@@ -118,6 +130,11 @@ func (y *yjsDocument) checkSubscriber(timeline yjsTimeline) {
 			expected := y.stored.getStateBefore(event.Start)
 			y.expectTrue(state.Contains(expected), "Yjs synced", event,
 				"the state is %v, but %v was stored before the connection", state, expected)
+			if len(y.saved) > 0 {
+				saved := y.saved.getStateBefore(event.Start)
+				y.expectTrue(state.Contains(saved), "Hocuspocus saved", event,
+					"the state is %v, but %v was shown as saved before the connection", state, saved)
+			}
 			if event.IsFinal {
 				y.expectTrue(state.Contains(y.sent), "Yjs update_is_stored", event,
 					"the final state is %v, but clients sent %v", state, y.sent)

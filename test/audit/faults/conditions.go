@@ -22,6 +22,8 @@ type condition struct {
 	PeerSites   []string      `json:"peer_sites,omitzero"`
 	Isolate     bool          `json:"isolate,omitzero"`
 	OneWay      bool          `json:"one_way,omitzero"`
+	DiskFull    bool          `json:"disk_full,omitzero"`
+	DiskLow     bool          `json:"disk_low,omitzero"`
 	LinkDelay   time.Duration `json:"link_delay_ns,omitzero"`
 	SyncDelay   time.Duration `json:"sync_delay_ns,omitzero"`
 	ClockOffset time.Duration `json:"clock_offset_ns,omitzero"`

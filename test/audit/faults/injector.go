@@ -87,6 +87,13 @@ func (i *injector) repeatConditions() error {
 	})
 }
 
+func (i *injector) repeatFullDisks() error {
+	return i.repeatFault(func() error {
+		isFull := i.random.IntN(3) == 0
+		return i.applyCondition(&condition{Nodes: getNames(i.selectSiteOrNode()), DiskFull: isFull, DiskLow: !isFull}, i.drawDuration())
+	})
+}
+
 // repeatOneWayCuts delays requests for long enough that their sender tries another path, and heals the
 // link before it closes the connection. The abandoned attempts then arrive late.
 func (i *injector) repeatOneWayCuts() error {

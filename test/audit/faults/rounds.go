@@ -23,6 +23,8 @@ type Plan struct {
 	RemovalCount int
 	// HasOverload adds periods in which nodes are short of CPU.
 	HasOverload bool
+	// HasFullDisks adds periods in which a disk has only its reserve, or no space at all.
+	HasFullDisks bool
 	// NewBinary, unless it is empty, is the release to which the cluster is upgraded. Nodes run either release in all
 	// rounds but the last, in which the upgrade is finalized.
 	NewBinary string
@@ -64,6 +66,9 @@ func (c *Cluster) InjectFaults(plan Plan, reportHeal func(isLast bool)) error {
 		}
 		if plan.HasOverload {
 			sequences = append(sequences, newInjector().repeatThrottling, newInjector().repeatThrottling)
+		}
+		if plan.HasFullDisks {
+			sequences = append(sequences, newInjector().repeatFullDisks, newInjector().repeatFullDisks)
 		}
 		err := errors.Join(runConcurrently(sequences, func(run func() error) error { return run() }), c.stopRemovedNodes())
 		if (uint64(round)+plan.Seed)%3 == 0 {

@@ -25,13 +25,27 @@ const (
 	YjsSync  Kind = "yjs_sync"
 	// ReadVersion is a Read with AtSeq or AtTime.
 	ReadVersion Kind = "read_version"
+	// Copy creates the document with CopyPrefix from the version AtSeq.
+	Copy Kind = "copy"
+	// Revoke revokes the tokens of one subject for the document.
+	Revoke Kind = "revoke"
 )
+
+// IsRead reports whether the response to such a request has a document's content.
+func (k Kind) IsRead() bool { return k == Read || k == ReadVersion }
 
 // Messages of a Subscriber.
 const (
 	Delivery    Kind = "delivery"
 	YjsSend     Kind = "yjs_send"
 	YjsDelivery Kind = "yjs_delivery"
+	// YjsSaved has the Spans that a Hocuspocus provider shows as saved, by "synced" or by a count of 0.
+	YjsSaved Kind = "yjs_saved"
+	// Broadcast is a sent message with Digest. In a BroadcastDelivery, ClientID and Subject name the sender if the protocol does.
+	Broadcast         Kind = "broadcast"
+	BroadcastDelivery Kind = "broadcast_delivery"
+	// TokenSession lasts until the node ends a session with HasOldToken, or refuses it.
+	TokenSession Kind = "token_session"
 	// Presence is a received state of ClientID. Its Digest is empty for a removal.
 	Presence Kind = "presence"
 	// Attachment lasts from an Open to the end of that session. Its Digest is of the session's presence.
@@ -55,19 +69,25 @@ const (
 
 // Events without a document.
 const (
-	// Member names a node's Site and FailureDomain, and its configured ReplicaCount.
+	// Member names a node's Site and FailureDomain, its configured ReplicaCount, and the Label of resident documents if it has that.
 	Member Kind = "member"
 	// Heal is the end of the last fault of a round.
 	Heal Kind = "heal"
 	// Silence is an interval in which Node did not answer GET /v1/sites promptly.
 	Silence Kind = "silence"
+	// DiskSearch is a search of a data directory at Site for the content of resident documents.
+	DiskSearch Kind = "disk_search"
+	// List is a request for a page of the listing, and Poll one for the next page of the change feed.
+	List Kind = "list"
+	Poll Kind = "poll"
 )
 
 // Values of Event.Protocol.
 const (
-	HTTP   = "http"
-	Native = "native"
-	Yjs    = "yjs"
+	HTTP       = "http"
+	Native     = "native"
+	Yjs        = "yjs"
+	Hocuspocus = "hocuspocus"
 	// The client libraries speak the native protocol, and hide its retries.
 	GoLibrary         = "go"
 	TypeScriptLibrary = "typescript"
@@ -78,6 +98,12 @@ const NoResponse = "no_response"
 
 // YjsSuffix ends the ID of each document that holds Yjs updates.
 const YjsSuffix = ".yjs"
+
+// ResidentInfix is in the ID of each document that has a residency.
+const ResidentInfix = "resident-"
+
+// ResidentMarker is in the content of resident documents, and of no others.
+const ResidentMarker = "Qx7KmZ2vRj9TbW4nHc6YpL3sGd8FuA5e"
 
 // Event is one request with its response, or one message. Times are on the recorder's monotonic clock.
 type Event struct {
@@ -91,8 +117,10 @@ type Event struct {
 	FailureDomain string        `json:"failure_domain,omitzero"`
 	ReplicaCount  int           `json:"replica_count,omitzero"`
 	Subscriber    string        `json:"subscriber,omitzero"`
-	// Connection numbers the connections of a Yjs subscriber.
+	// Connection numbers the connections of a subscriber.
 	Connection uint64 `json:"connection,omitzero"`
+	// HasResidentContent is the result of a DiskSearch.
+	HasResidentContent bool `json:"has_resident_content,omitzero"`
 	Request
 	Response
 	// Spans is the decoded content of a Yjs update.
@@ -113,8 +141,14 @@ type Request struct {
 	AtSeq       uint64    `json:"at_seq,omitzero"`
 	AtTime      time.Time `json:"at_time,omitzero"`
 	TargetSite  string    `json:"target_site,omitzero"`
-	// Subject is the "sub" of an append's token.
+	AfterID     string    `json:"after_id,omitzero"`
+	// Subject is the "sub" of the token of an append or a broadcast.
 	Subject string `json:"subject,omitzero"`
+	// HasOldToken says that the token was issued before the document's Revoke, to the subject of that request.
+	HasOldToken bool `json:"has_old_token,omitzero"`
+	// Label is the parameter "residency". HasOtherLabel says that the document exists without it.
+	Label         string `json:"label,omitzero"`
+	HasOtherLabel bool   `json:"has_other_label,omitzero"`
 	// HasOtherHistory names a history_id that the document does not have.
 	HasOtherHistory bool `json:"has_other_history,omitzero"`
 	// IsFenced names a fence_count that the document never has. IsRetry asks to raise it from 0.
@@ -147,6 +181,18 @@ type Response struct {
 	Path       []string  `json:"path,omitzero"`
 	Reason     string    `json:"reason,omitzero"`
 	FenceCount uint64    `json:"fence_count,omitzero"`
+	Residency  string    `json:"residency,omitzero"`
+	Documents  []Summary `json:"documents,omitzero"`
+	Changes    []Summary `json:"changes,omitzero"`
+	// Cursor is not recorded.
+	Cursor string `json:"cursor,omitzero"`
+}
+
+// Summary is one document in a listing or in the change feed.
+type Summary struct {
+	ID      string `json:"id"`
+	Seq     uint64 `json:"seq,omitzero"`
+	Deleted bool   `json:"deleted,omitzero"`
 }
 
 // Error is a refusal or a connection failure.
@@ -198,6 +244,9 @@ func (r *Response) GetObservedSeq() uint64 {
 
 // IsYjsDocument reports whether the document holds Yjs updates.
 func IsYjsDocument(documentID string) bool { return strings.HasSuffix(documentID, YjsSuffix) }
+
+// IsResident reports whether the document has a residency.
+func IsResident(documentID string) bool { return strings.Contains(documentID, ResidentInfix) }
 
 // IsTokenEnd reports whether code ends an open session whose token has expired or lost its key.
 func IsTokenEnd(code string) bool { return code == "token_expired" || code == "token_invalid" }

@@ -26,6 +26,7 @@ func (r *Recorder) GetTime() time.Duration { return time.Since(r.origin) }
 // RecordEvent stores a copy of event with digests instead of data. End defaults to now, and Start to End.
 func (r *Recorder) RecordEvent(event Event) {
 	event.End = cmp.Or(event.End, r.GetTime())
+	event.Cursor = ""
 	event.Start = cmp.Or(event.Start, event.End)
 	event.WallTime = r.origin.Add(event.End).UTC().Truncate(time.Millisecond)
 	if event.Snapshot != nil {

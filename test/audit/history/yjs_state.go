@@ -2,6 +2,9 @@ package history
 
 import "slices"
 
+// ResidentAuthorBit is set in the authors of resident documents, whose text repeats ResidentMarker.
+const ResidentAuthorBit = 1 << 30
+
 // Span is a run of one Yjs author's characters that an update inserts or deletes.
 type Span struct {
 	Author     uint64 `json:"author"`
@@ -16,7 +19,11 @@ type Span struct {
 func (s Span) GenerateText() []byte {
 	text := make([]byte, s.Length)
 	for index := range text {
-		text[index] = 'a' + byte((s.Author+s.Clock+uint64(index))*0x9e3779b97f4a7c15>>40%26)
+		if position := s.Author + s.Clock + uint64(index); s.Author&ResidentAuthorBit != 0 {
+			text[index] = ResidentMarker[position%uint64(len(ResidentMarker))]
+		} else {
+			text[index] = 'a' + byte(position*0x9e3779b97f4a7c15>>40%26)
+		}
 	}
 	return text
 }

@@ -23,30 +23,62 @@ const repeatedEditCount = 4
 // backupJob restores some documents of one backup into the same cluster, and reads and writes these copies.
 type backupJob struct {
 	*workload
-	path, copyPrefix string
-	documents        []string
+	copyPrefix string
+	documents  []string
+}
+
+func (w *workload) newBackupJob(documents []string) *backupJob {
+	return &backupJob{workload: w, copyPrefix: strings.TrimSuffix(w.prefix, "/") + "." + w.generateName("copy") + "/", documents: documents}
 }
 
 func (w *workload) runBackups(ctx context.Context) {
 	for w.sleepAround(ctx, time.Second) {
-		name := w.generateName("backup")
-		job := &backupJob{workload: w, path: filepath.Join(w.OutputDirectory, name), copyPrefix: w.prefix + name + "/"}
-		if job.writeBackup() {
-			job.restoreBackup()
+		job, path := w.newBackupJob(nil), filepath.Join(w.OutputDirectory, w.generateName("backup"))
+		if job.writeBackup(path) {
+			job.restoreBackup(path)
 			job.exerciseCopies()
 		}
-		_ = os.Remove(job.path) // A command that lost its node leaves no file.
+		_ = os.Remove(path) // A command that lost its node leaves no file.
 	}
 }
 
+// restoreArchives treats each archive as a backup that began at the end of the load.
+func (w *workload) restoreArchives() {
+	for label, archiveURL := range w.ArchiveURLs {
+		documents := slices.Concat(w.hotDocuments, w.stormDocuments, w.closedDocuments, w.quietDocuments, w.yjsDocuments)
+		job := w.newBackupJob(slices.DeleteFunc(documents, func(document string) bool { return history.IsResident(document) != (label != "") }))
+		job.recordCommand(history.Event{Kind: history.Backup})
+		w.tasks.Go(func() {
+			time.Sleep(w.ArchiveDelay)
+			job.restoreBackup("--archive-url=" + archiveURL)
+			job.exerciseCopies()
+		})
+	}
+	w.tasks.Wait()
+}
+
+// copyHotDocument treats the copy of the last observed version as a backup and its restore.
+func (w *workload) copyHotDocument() {
+	job := w.newBackupJob([]string{w.selectHotDocument()})
+	job.recordCommand(history.Event{Kind: history.Backup})
+	request := newHTTPOperation(history.Copy, job.documents[0])
+	request.CopyPrefix, request.AtSeq = job.copyPrefix, w.getLastSeq(request.Document)
+	ctx, stop := context.WithCancel(context.Background())
+	job.startReadingCopies(ctx)
+	outcome := w.callUntilDefinite(request).Error
+	stop()
+	job.recordCommand(history.Event{Kind: history.Restore, Response: history.Response{Error: outcome}})
+	job.readCopy(request.Document)
+}
+
 // writeBackup selects documents that the file must hold, and reports whether there are any.
-func (j *backupJob) writeBackup() bool {
+func (j *backupJob) writeBackup(path string) bool {
 	j.documents = slices.DeleteFunc(j.listDocuments(), func(document string) bool {
 		isBusy := slices.Contains(j.hotDocuments, document) || slices.Contains(j.yjsDocuments, document)
 		return j.getLastSeq(document) == 0 || !isBusy && !j.drawBoolean(0.05)
 	})
 	event := history.Event{Kind: history.Backup, Start: j.recorder.GetTime()}
-	output, _ := j.runCommand(operationTimeout, "backup", j.path, "--json") // A file with failures can be restored.
+	output, _ := j.runCommand(operationTimeout, "backup", path, "--json") // A file with failures can be restored.
 	var outcome struct{ Failures []string }
 	if json.Unmarshal(output, &outcome) != nil {
 		return false
@@ -60,15 +92,11 @@ func (j *backupJob) writeBackup() bool {
 }
 
 // restoreBackup interrupts the command once, and then repeats it until it succeeds. Clients read the copies meanwhile.
-func (j *backupJob) restoreBackup() {
+func (j *backupJob) restoreBackup(sourceArgument string) {
 	ctx, stop := context.WithTimeout(context.Background(), operationTimeout)
 	defer stop()
-	j.startPeriodic(ctx, 50*time.Millisecond, func() {
-		read := newSeqRead(selectElement(j.random, j.documents))
-		read.CopyPrefix = j.copyPrefix
-		j.callOnce(j.selectNode(), j.selectProtocol(read), read)
-	})
-	arguments := []string{"restore", j.path, "--add-prefix", j.copyPrefix}
+	j.startReadingCopies(ctx)
+	arguments := []string{"restore", sourceArgument, "--add-prefix", j.copyPrefix}
 	for _, document := range j.documents {
 		arguments = append(arguments, "--document", document)
 	}
@@ -83,14 +111,32 @@ func (j *backupJob) restoreBackup() {
 	j.recordCommand(event)
 }
 
+func (j *backupJob) startReadingCopies(ctx context.Context) {
+	j.startPeriodic(ctx, 50*time.Millisecond, func() {
+		read := newSeqRead(selectElement(j.random, j.documents))
+		read.CopyPrefix = j.copyPrefix
+		j.callOnce(j.selectNode(), j.selectProtocol(read), read)
+	})
+}
+
+func (j *backupJob) readCopy(document string) []history.Edit {
+	read := newOperation(history.Read, document)
+	read.CopyPrefix, read.IsFinal = j.copyPrefix, true
+	parts, _ := j.readAllPages(read)
+	if history.IsResident(document) {
+		location := newOperation(history.Locate, document)
+		location.CopyPrefix = j.copyPrefix
+		j.callUntilDefinite(location)
+	}
+	return parts
+}
+
 // exerciseCopies reads each copy. It then repeats the copy's last edits and the original's next one,
 // which must all get the seqs that they have in the original.
 func (j *backupJob) exerciseCopies() {
 	events := j.recorder.GetEvents()
 	forEachConcurrently(j.documents, func(document string) {
-		read := newOperation(history.Read, document)
-		read.CopyPrefix, read.IsFinal = j.copyPrefix, true
-		parts, _ := j.readAllPages(read)
+		parts := j.readCopy(document)
 		if len(parts) == 0 {
 			return
 		}

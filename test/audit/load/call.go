@@ -20,6 +20,8 @@ type operation struct {
 	// token replaces that of Config.TokenFile. A native append with an openingToken opens with that, and refreshes it.
 	token, openingToken string
 	isHTTPOnly          bool
+	// cursor is that of a Poll.
+	cursor string
 }
 
 func newOperation(kind history.Kind, document string) operation {
@@ -31,14 +33,14 @@ func newAppend(document, clientID string, clientSeq uint64) operation {
 	edit := newOperation(history.Append, document)
 	edit.ClientID, edit.ClientSeq = clientID, clientSeq
 	if clientSeq%50 != 0 {
-		edit.body = generateData(fmt.Sprint(clientID, "/", clientSeq))
+		edit.body = markResidentData(document, generateData(fmt.Sprint(clientID, "/", clientSeq)))
 	}
 	return edit
 }
 
 func (w *workload) newSnapshot(document string, seq uint64) operation {
 	snapshot := newOperation(history.Snapshot, document)
-	snapshot.SnapshotSeq, snapshot.body = seq, generateData(w.generateName("snapshot"))
+	snapshot.SnapshotSeq, snapshot.body = seq, markResidentData(document, generateData(w.generateName("snapshot")))
 	return snapshot
 }
 
@@ -76,14 +78,14 @@ func (w *workload) beginEvent(node Node, protocol string, request operation) his
 
 // callOnce makes and records one attempt.
 func (w *workload) callOnce(node Node, protocol string, request operation) history.Response {
-	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
-	defer cancel()
+	attempt := w.beginAttempt(request.kind)
 	event := w.beginEvent(node, protocol, request)
 	if protocol == history.Native {
-		_, event.Response = w.sendNativeRequest(ctx, node, request)
+		_, event.Response = w.sendNativeRequest(attempt, node, request)
 	} else {
-		event.Response = w.sendHTTPRequest(ctx, node, request)
+		event.Response = w.sendHTTPRequest(attempt, node, request)
 	}
+	event.FirstByteAt = attempt.finish()
 	w.recordEvent(event)
 	return event.Response
 }
@@ -95,9 +97,9 @@ func (w *workload) appendBatch(node Node, edits []operation) {
 		for _, edit := range edits {
 			events = append(events, w.beginEvent(node, history.Native, edit))
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
-		acks, last := w.sendNativeRequest(ctx, node, edits...)
-		cancel()
+		attempt := w.beginAttempt(history.Append)
+		acks, last := w.sendNativeRequest(attempt, node, edits...)
+		last.FirstByteAt = attempt.finish()
 		responses := append(acks, last)
 		for index, event := range events {
 			if event.Response = newFailure(errFollowsFailure); index < len(responses) {
@@ -110,6 +112,12 @@ func (w *workload) appendBatch(node Node, edits []operation) {
 		}
 		node = w.selectNode()
 	}
+}
+
+func newHTTPOperation(kind history.Kind, document string) operation {
+	request := newOperation(kind, document)
+	request.isHTTPOnly = true
+	return request
 }
 
 func (w *workload) selectProtocol(request operation) string {

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"sync/atomic"
+	"strings"
 	"time"
 
 	"github.com/bivane/fabric/test/audit/history"
@@ -25,9 +25,13 @@ var endpoints = map[history.Kind]struct{ method, pathFormat string }{
 	history.Move:        {http.MethodPost, "/v1/docs/%s/move"},
 	history.Delete:      {http.MethodDelete, "/v1/docs/%s"},
 	history.Compact:     {http.MethodPost, "/yjs/%s"},
+	history.Copy:        {http.MethodPut, "/v1/docs/%s"},
+	history.Revoke:      {http.MethodPost, "/v1/revocations"},
+	history.List:        {http.MethodGet, "/v1/docs"},
+	history.Poll:        {http.MethodGet, "/v1/changes"},
 }
 
-func encodeQuery(request operation) string {
+func (w *workload) encodeQuery(request operation) string {
 	query := url.Values{}
 	if request.ClientID != "" {
 		query.Set("client_id", request.ClientID)
@@ -47,6 +51,9 @@ func encodeQuery(request operation) string {
 	} else if !request.AtTime.IsZero() {
 		query.Set("at_time", request.AtTime.Format(time.RFC3339Nano))
 	}
+	if request.Label != "" {
+		query.Set("residency", request.Label)
+	}
 	if request.HasOtherHistory {
 		query.Set("history_id", "1")
 	}
@@ -63,22 +70,25 @@ func encodeQuery(request operation) string {
 		query.Set("seq", fmt.Sprint(request.SnapshotSeq))
 	case history.Move:
 		query.Set("site", request.TargetSite)
+	case history.Copy:
+		query.Set("copy_from", request.Document)
+	case history.List, history.Poll:
+		query.Set("prefix", w.prefix)
+	}
+	if request.AfterID != "" {
+		query.Set("after", request.AfterID)
+	}
+	if request.cursor != "" {
+		query.Set("cursor", request.cursor)
 	}
 	return query.Encode()
 }
 
-func (w *workload) sendHTTPRequest(ctx context.Context, node Node, request operation) history.Response {
-	var firstByteAt atomic.Int64
-	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { firstByteAt.Store(int64(w.recorder.GetTime())) }}
-	response := w.fetchResponse(httptrace.WithClientTrace(ctx, trace), node, request)
-	response.FirstByteAt = time.Duration(firstByteAt.Load())
-	return response
-}
-
-func (w *workload) fetchResponse(ctx context.Context, node Node, request operation) history.Response {
+func (w *workload) sendHTTPRequest(attempt *attempt, node Node, request operation) history.Response {
+	ctx := httptrace.WithClientTrace(attempt.ctx, &httptrace.ClientTrace{GotFirstResponseByte: attempt.handleFirstByte})
 	endpoint := endpoints[request.kind]
-	path := fmt.Sprintf(endpoint.pathFormat, url.PathEscape(request.CopyPrefix+request.Document))
-	reply, body, err := w.fetchURL(ctx, endpoint.method, node.ClientURL+path+"?"+encodeQuery(request), w.selectToken(request), request.body)
+	path := strings.Replace(endpoint.pathFormat, "%s", url.PathEscape(request.CopyPrefix+request.Document), 1)
+	reply, body, err := w.fetchURL(ctx, endpoint.method, node.ClientURL+path+"?"+w.encodeQuery(request), w.selectToken(request), request.body)
 	if err != nil {
 		return newFailure(err)
 	}

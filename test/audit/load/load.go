@@ -34,6 +34,10 @@ type Node struct {
 	ClientURL     string `json:"client_url"`
 	// AdminURL is optional. Without it, backup and restore are not audited.
 	AdminURL string `json:"admin_url"`
+	// Labels is optional. Without it, residency is not audited.
+	Labels []string `json:"labels"`
+	// DataDirectory is optional. With it, the node's files are searched for the content of resident documents.
+	DataDirectory string `json:"data_dir"`
 }
 
 // Config describes one run.
@@ -49,12 +53,23 @@ type Config struct {
 	TokenFile string
 	// These tokens are optional, and require a subject in TokenFile. With them, several subjects use one client_id.
 	TokenWithoutSubject, TokenOfOtherSubject string
+	// SignToken, if set, returns a new admin token of subject. With it, subjects are revoked.
+	SignToken func(subject string) (string, error)
 	// TypeScriptCommand runs a driver in test/audit/typescript. Without it that library is not audited.
 	TypeScriptCommand []string
 	// MajorityLoss, if set, is injected after the schedule.
 	MajorityLoss MajorityLoss
 	// HasArchive says that the cluster keeps the history of every edit.
 	HasArchive bool
+	// ArchiveURLs, if set, has the archive of each label, and the common one under "". Documents are restored from them ArchiveDelay after the load.
+	ArchiveURLs  map[string]string
+	ArchiveDelay time.Duration
+	// FeedDelay is how long the change feed is followed after the load.
+	FeedDelay time.Duration
+	// ResidencyLabel, unless it is empty, is the residency of a third of the documents.
+	ResidencyLabel string
+	// IsUpgrading leaves out the requests that the previous release lacks.
+	IsUpgrading bool
 	// IsRemoved, if set, reports the sites that take no new clients.
 	IsRemoved func(site string) bool
 	Seed      uint64
@@ -71,7 +86,8 @@ type workload struct {
 	recorder   *history.Recorder
 	random     *rand.Rand
 	httpClient *http.Client
-	prefix     string
+	// prefix covers every document but the copies.
+	prefix string
 	// subject is that of TokenFile.
 	subject string
 	nextID  atomic.Uint64
@@ -104,14 +120,24 @@ func Run(config Config, schedule Schedule) ([]*history.Event, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	for _, node := range w.Nodes {
-		w.recorder.RecordEvent(history.Event{Kind: history.Member, Site: node.Site, FailureDomain: node.FailureDomain, ReplicaCount: w.ReplicaCount})
+		member := history.Event{Kind: history.Member, Site: node.Site, FailureDomain: node.FailureDomain, ReplicaCount: w.ReplicaCount}
+		if slices.Contains(node.Labels, w.ResidencyLabel) {
+			member.Label = w.ResidencyLabel
+		}
+		w.recorder.RecordEvent(member)
 		w.tasks.Go(func() { w.monitorNode(ctx, node) })
 	}
 	w.createDocuments()
 	w.startClients(ctx)
+	stopFeed := w.followFeed()
 	err := schedule(w.probeDocuments)
 	stop()
 	w.tasks.Wait()
+	feedEndAt := time.Now().Add(w.FeedDelay)
+	w.restoreArchives()
+	time.Sleep(time.Until(feedEndAt))
+	stopFeed()
+	w.searchEveryDisk()
 	if w.MajorityLoss != nil {
 		err = errors.Join(err, w.runRevival())
 	}
@@ -119,17 +145,24 @@ func Run(config Config, schedule Schedule) ([]*history.Event, error) {
 	if w.HasArchive {
 		forEachConcurrently(w.listDocuments(), w.readEveryEdit)
 	}
+	if !w.IsUpgrading {
+		w.listEveryDocument()
+	}
 	w.tasks.Wait()
 	return w.recorder.GetEvents(), err
 }
 
 func (w *workload) createDocuments() {
 	createGroup := func(name string, count int) (documents []string) {
-		for range w.scaleCount(count) {
-			documents = append(documents, w.prefix+w.generateName(name))
+		for index := range w.scaleCount(count) {
+			if w.ResidencyLabel != "" && index%3 == 1 {
+				documents = append(documents, w.generateResidentID(name))
+			} else {
+				documents = append(documents, w.prefix+w.generateName(name))
+			}
 		}
 		forEachConcurrently(documents, func(document string) {
-			w.callUntilDefinite(newAppend(document, w.generateName("creator"), 1))
+			w.callUntilDefinite(w.addLabel(newAppend(document, w.generateName("creator"), 1)))
 		})
 		return documents
 	}
@@ -140,6 +173,11 @@ func (w *workload) createDocuments() {
 	w.contendedDocuments = createGroup("contended", 2)
 	for range w.scaleCount(3) {
 		w.yjsDocuments = append(w.yjsDocuments, w.prefix+w.generateName("text")+history.YjsSuffix)
+	}
+	if w.ResidencyLabel != "" {
+		document := w.generateResidentID("text") + history.YjsSuffix
+		w.callUntilDefinite(w.addLabel(newOperation(history.Create, document)))
+		w.yjsDocuments = append(w.yjsDocuments, document)
 	}
 }
 
@@ -170,6 +208,18 @@ func (w *workload) startClients(ctx context.Context) {
 	w.startPeriodic(ctx, 400*time.Millisecond, w.sendLateYjsSnapshot)
 	if w.HasArchive {
 		w.startPeriodic(ctx, 100*time.Millisecond, w.readEarlierVersion)
+		w.startPeriodic(ctx, time.Second, w.copyHotDocument)
+	}
+	if !w.IsUpgrading {
+		w.startPeriodic(ctx, 500*time.Millisecond, w.listRandomPage)
+	}
+	if w.ResidencyLabel != "" {
+		w.startPeriodic(ctx, 200*time.Millisecond, w.createResidentDocument)
+		w.startPeriodic(ctx, 200*time.Millisecond, w.appendWithOtherLabel)
+		w.tasks.Go(func() { w.runDiskSearches(ctx) })
+	}
+	if w.SignToken != nil {
+		w.startPeriodic(ctx, time.Second, func() { w.runRevocation(ctx) })
 	}
 	if w.TokenOfOtherSubject != "" {
 		w.startPeriodic(ctx, 200*time.Millisecond, w.shareClientID)
@@ -177,7 +227,12 @@ func (w *workload) startClients(ctx context.Context) {
 	}
 	for _, document := range w.yjsDocuments {
 		for range 3 {
-			w.tasks.Go(func() { w.runYjsEditor(ctx, document) })
+			w.tasks.Go(func() { w.runYjsEditor(ctx, history.Yjs, document) })
+		}
+		if !w.IsUpgrading {
+			for range 2 {
+				w.tasks.Go(func() { w.runYjsEditor(ctx, history.Hocuspocus, document) })
+			}
 		}
 		w.tasks.Go(func() { w.runYjsRequestWriter(ctx, document) })
 	}
@@ -200,7 +255,7 @@ func (w *workload) startPeriodic(ctx context.Context, interval time.Duration, ru
 
 // recordEvent updates lastSeqs before it reads the clock, so lastSeqs covers every event that has ended.
 func (w *workload) recordEvent(event history.Event) {
-	if event.CopyPrefix != "" {
+	if event.CopyPrefix != "" || event.Document == "" {
 		w.recorder.RecordEvent(event)
 		return
 	}

@@ -1,10 +1,7 @@
 package load
 
 import (
-	"cmp"
-	"context"
 	"errors"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,9 +33,7 @@ func decodeFrame(data []byte) []*protocol.ServerMessage {
 
 // sendNativeRequest makes one request, or one Append of consecutive edits, on a connection of its own. It returns
 // the acks of the first edits, and the response to the next request if there is one.
-func (w *workload) sendNativeRequest(ctx context.Context, node Node, requests ...operation) (_ []history.Response, response history.Response) {
-	var firstByteAt time.Duration
-	defer func() { response.FirstByteAt = firstByteAt }()
+func (w *workload) sendNativeRequest(attempt *attempt, node Node, requests ...operation) ([]history.Response, history.Response) {
 	connection, err := dialNative(node)
 	if err != nil {
 		return nil, newFailure(err)
@@ -47,8 +42,8 @@ func (w *workload) sendNativeRequest(ctx context.Context, node Node, requests ..
 	connection.sendFrame(w.encodeRequest(requests)...)
 	for {
 		select {
-		case <-ctx.Done():
-			return nil, newFailure(ctx.Err())
+		case <-attempt.ctx.Done():
+			return nil, newFailure(attempt.ctx.Err())
 		case frame, isOpen := <-connection.messages:
 			if !isOpen {
 				return nil, newFailure(connection.err)
@@ -56,7 +51,7 @@ func (w *workload) sendNativeRequest(ctx context.Context, node Node, requests ..
 			for _, message := range decodeFrame(frame) {
 				switch body := message.Body.(type) {
 				case *protocol.ServerMessage_InProgress:
-					firstByteAt = cmp.Or(firstByteAt, w.recorder.GetTime())
+					attempt.handleFirstByte()
 				case *protocol.ServerMessage_GoAway:
 					return nil, convertError(body.GoAway)
 				case *protocol.ServerMessage_Closed:
@@ -83,9 +78,12 @@ func (w *workload) encodeRequest(requests []operation) []*protocol.ClientMessage
 	documentID := request.CopyPrefix + request.Document
 	token := w.selectToken(request)
 	body := &protocol.Request{DocumentId: documentID, Token: token}
+	if request.Label != "" {
+		body.Residency = &request.Label
+	}
 	switch request.kind {
 	case history.Append:
-		open := &protocol.Open{DocumentId: documentID, ClientId: request.ClientID, Editor: true, SkipHistory: true, Token: token}
+		open := &protocol.Open{DocumentId: documentID, ClientId: request.ClientID, Editor: true, SkipHistory: true, Token: token, Residency: body.Residency}
 		edit := &protocol.Append{FirstClientSeq: request.ClientSeq, ExpectedSeq: request.ExpectedSeq}
 		for _, part := range requests {
 			edit.Edits = append(edit.Edits, part.body)
@@ -155,7 +153,7 @@ func convertResponse(reply *protocol.Response) history.Response {
 	response.Hops, response.Redirects = reply.Route.GetForwardCount(), reply.Route.GetRedirectCount()
 	if location := reply.Location; location != nil {
 		response.Epoch, response.Owner, response.Path = location.Epoch, location.Owner, location.Path
-		response.Reason, response.FenceCount = location.Reason, location.FenceCount
+		response.Reason, response.FenceCount, response.Residency = location.Reason, location.FenceCount, location.GetResidency()
 		for _, replica := range location.Replicas {
 			response.Replicas = append(response.Replicas, history.Replica{Site: replica.Site})
 		}

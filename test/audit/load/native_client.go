@@ -135,6 +135,9 @@ func (c *nativeClient) collectMessages(
 			sessionsByID[s.id] = s
 		}
 		messages = append(messages, s.encodeAppends()...)
+		if !c.IsUpgrading && c.drawBoolean(s.editProbability/2) {
+			messages = append(messages, s.encodeBroadcast())
+		}
 	}
 	return messages
 }

@@ -18,6 +18,7 @@ type session struct {
 	editProbability float64
 
 	receivedSeq, typedCount, ackedCount uint64
+	openCount                           uint64
 	routeToken                          []byte
 	retryAt                             time.Time
 	attachment
@@ -42,6 +43,7 @@ func (s *session) encodeOpen(node Node, id uint32) []*protocol.ClientMessage {
 	s.attachment = attachment{
 		id: id, node: node, sentCount: s.ackedCount, unanswered: map[uint64][]history.Event{}, earlyAcks: map[uint64]bool{},
 	}
+	s.openCount++
 	s.openEvent = s.beginSessionEvent(history.Open)
 	presence := &protocol.SetPresence{Data: []byte(s.generateName("cursor"))}
 	s.openEvent.Digest = history.ComputeDigest(presence.Data)
@@ -57,7 +59,7 @@ func (s *session) encodeOpen(node Node, id uint32) []*protocol.ClientMessage {
 
 func (s *session) beginSessionEvent(kind history.Kind) history.Event {
 	event := s.beginEvent(s.node, history.Native, newOperation(kind, s.document))
-	event.Subscriber, event.After = s.clientID, s.receivedSeq
+	event.Subscriber, event.Connection, event.After = s.clientID, s.openCount, s.receivedSeq
 	return event
 }
 
@@ -94,6 +96,14 @@ func (s *session) encodeAppends() (messages []*protocol.ClientMessage) {
 	return messages
 }
 
+// encodeBroadcast records a new broadcast, and returns its message.
+func (s *session) encodeBroadcast() *protocol.ClientMessage {
+	event, message := s.beginSessionEvent(history.Broadcast), &protocol.Broadcast{Data: []byte(s.generateName("message"))}
+	event.Digest, event.Subject = history.ComputeDigest(message.Data), s.subject
+	s.recordEvent(event)
+	return &protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Broadcast{Broadcast: message}}
+}
+
 func (s *session) handleMessage(message *protocol.ServerMessage) {
 	switch body := message.Body.(type) {
 	case *protocol.ServerMessage_Opened:
@@ -117,6 +127,10 @@ func (s *session) handleMessage(message *protocol.ServerMessage) {
 			}
 			s.recordEvent(event)
 		}
+	case *protocol.ServerMessage_Broadcast:
+		event := s.beginSessionEvent(history.BroadcastDelivery)
+		event.ClientID, event.Subject, event.Digest = body.Broadcast.ClientId, body.Broadcast.Subject, history.ComputeDigest(body.Broadcast.Data)
+		s.recordEvent(event)
 	case *protocol.ServerMessage_RouteToken:
 		s.routeToken = body.RouteToken
 	case *protocol.ServerMessage_Closed:

@@ -36,9 +36,9 @@ func (w *workload) probeDocuments(isLastHeal bool) {
 
 // probeDocument stays with one node for as long as that node responds.
 func (w *workload) probeDocument(document string) {
-	edit := newAppend(document, w.generateName("probe"), 1)
+	edit := w.addLabel(newAppend(document, w.generateName("probe"), 1))
 	if history.IsYjsDocument(document) {
-		edit.spans = []history.Span{{Author: w.nextID.Add(1), Length: 1}}
+		edit.spans = []history.Span{{Author: w.generateAuthor(document), Length: 1}}
 		edit.body = encodeUpdate(edit.spans)
 	}
 	node := w.selectNode()

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/coder/websocket"
@@ -16,6 +17,8 @@ type socket struct {
 	// messages is closed when the connection has ended, after err is set.
 	messages chan []byte
 	err      error
+	// prefix precedes each sent message.
+	prefix []byte
 }
 
 func dialSocket(address string, subprotocols ...string) (*socket, error) {
@@ -44,7 +47,7 @@ func dialSocket(address string, subprotocols ...string) (*socket, error) {
 func (s *socket) sendMessage(message []byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), silenceTimeout)
 	defer cancel()
-	if s.connection.Write(ctx, websocket.MessageBinary, message) != nil {
+	if s.connection.Write(ctx, websocket.MessageBinary, slices.Concat(s.prefix, message)) != nil {
 		_ = s.connection.CloseNow()
 	}
 }

@@ -8,8 +8,8 @@ import (
 )
 
 func newVersionRead(document string, atSeq uint64) operation {
-	read := newOperation(history.ReadVersion, document)
-	read.AtSeq, read.isHTTPOnly = atSeq, true
+	read := newHTTPOperation(history.ReadVersion, document)
+	read.AtSeq = atSeq
 	return read
 }
 

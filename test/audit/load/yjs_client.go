@@ -16,24 +16,32 @@ import (
 // vector of a later connection lacks it. It never resends other authors' edits, which would hide a loss.
 type yjsEditor struct {
 	*workload
-	document        string
-	author          uint64
-	state           history.YjsState
-	connectionCount uint64
+	protocol, document string
+	author             uint64
+	state              history.YjsState
+	connectionCount    uint64
 	// drainStart is 0 until typing stops. storedStates then yields the drainState to reach.
 	drainStart   time.Duration
 	storedStates chan history.YjsState
 	drainState   history.YjsState
+	// provider is used only with the protocol history.Hocuspocus.
+	provider hocuspocusProvider
 }
 
-func (w *workload) runYjsEditor(ctx context.Context, document string) {
+func (w *workload) runYjsEditor(ctx context.Context, protocol, document string) {
 	e := &yjsEditor{
-		workload: w, document: document, author: w.nextID.Add(1), state: history.YjsState{}, storedStates: make(chan history.YjsState, 1),
+		workload: w, protocol: protocol, document: document, author: w.generateAuthor(document),
+		state: history.YjsState{}, storedStates: make(chan history.YjsState, 1), provider: hocuspocusProvider{saved: history.YjsState{}},
 	}
 	for ; !e.isDrained(ctx); time.Sleep(retryDelay) {
 		node := w.selectNode()
+		if protocol == history.Hocuspocus {
+			e.connectionCount++ // The queued updates may overtake those that the last connection has lost.
+		}
 		for ctx.Err() == nil && w.drawBoolean(0.5) {
-			e.typeChange(Node{}) // An offline edit.
+			if update := e.typeChange(Node{}); protocol == history.Hocuspocus { // An offline edit.
+				e.provider.queue = append(e.provider.queue, update)
+			}
 		}
 		e.connectionCount++
 		if err := e.serveConnection(ctx, node); err != nil {
@@ -48,7 +56,7 @@ func (w *workload) runYjsEditor(ctx context.Context, document string) {
 }
 
 func (e *yjsEditor) beginEditorEvent(node Node, kind history.Kind, spans []history.Span) history.Event {
-	event := e.beginEvent(node, history.Yjs, newOperation(kind, e.document))
+	event := e.beginEvent(node, e.protocol, newOperation(kind, e.document))
 	event.Subscriber, event.Connection, event.Spans = fmt.Sprint("yjs-", e.author), e.connectionCount, spans
 	return event
 }
@@ -58,6 +66,22 @@ func (e *yjsEditor) typeChange(node Node) []byte {
 	spans := e.generateYjsEdit(e.author, e.state)
 	e.recordEvent(e.beginEditorEvent(node, history.YjsSend, spans))
 	return encodeSyncMessage(syncUpdate, encodeUpdate(spans))
+}
+
+func (e *yjsEditor) sendChange(connection *socket, node Node) {
+	e.provider.unsyncedCount++
+	connection.sendMessage(e.typeChange(node))
+}
+
+// listOwnSpans returns the editor's insertions and deletions that remote lacks.
+func (e *yjsEditor) listOwnSpans(remote history.YjsState) (spans []history.Span) {
+	for _, isDeletion := range []bool{false, true} {
+		key := history.YjsKey{Author: e.author, IsDeletion: isDeletion}
+		if start, end := remote.FindFirstMissingClock(key, 0), e.state.FindFirstMissingClock(key, 0); start < end {
+			spans = append(spans, history.Span{Author: e.author, Clock: start, Length: end - start, IsDeletion: isDeletion})
+		}
+	}
+	return spans
 }
 
 func (e *yjsEditor) isDrained(ctx context.Context) bool {
@@ -73,7 +97,8 @@ func (e *yjsEditor) isDrained(ctx context.Context) bool {
 	case e.drainState = <-e.storedStates:
 	default:
 	}
-	return e.drainState != nil && e.state.Contains(e.drainState) || e.hasDrainTimedOut()
+	showsSaved := e.protocol != history.Hocuspocus || e.listOwnSpans(e.provider.saved) == nil
+	return showsSaved && e.drainState != nil && e.state.Contains(e.drainState) || e.hasDrainTimedOut()
 }
 
 func (e *yjsEditor) hasDrainTimedOut() bool {
@@ -89,25 +114,42 @@ func (e *yjsEditor) waitUntilStored(expected history.YjsState) {
 	}
 }
 
+// dialYjs opens document with the protocol history.Yjs or history.Hocuspocus.
+func dialYjs(node Node, protocol, document, token string) (*socket, error) {
+	if protocol == history.Yjs {
+		return dialSocket(node.ClientURL + "/yjs/" + url.PathEscape(document) + "?token=" + url.QueryEscape(token))
+	}
+	connection, err := dialSocket(node.ClientURL + "/hocuspocus")
+	if err == nil {
+		connection.prefix = appendBytes(nil, []byte(document))
+		connection.sendMessage(encodeToken(token))
+	}
+	return connection, err
+}
+
 // serveConnection returns an error only for a malformed message or a terminal close code.
 func (e *yjsEditor) serveConnection(ctx context.Context, node Node) error {
 	syncEvent := e.beginEditorEvent(node, history.YjsSync, nil)
-	connection, err := dialSocket(node.ClientURL + "/yjs/" + url.PathEscape(e.document) + "?token=" + url.QueryEscape(e.readToken()))
+	connection, err := dialYjs(node, e.protocol, e.document, e.readToken())
 	if err != nil {
 		return nil
 	}
 	defer connection.close()
 	go connection.closeWhenSilent()
+	e.provider.handleConnect(e.listOwnSpans(nil))
 	connection.sendMessage(encodeSyncMessage(syncStep1, encodeStateVector(e.state)))
 	if ctx.Err() == nil && e.drawBoolean(0.7) {
-		connection.sendMessage(e.typeChange(node)) // It precedes the offline edits, which sync step 2 carries.
+		e.sendChange(connection, node) // It precedes the offline edits, which sync step 2 carries.
 	}
 	ticks, disconnectAt := time.Tick(3*tickInterval), e.drawDisconnectTime()
 	for !e.isDrained(ctx) && (ctx.Err() != nil || time.Now().Before(disconnectAt)) {
 		select {
 		case <-ticks:
 			if ctx.Err() == nil {
-				connection.sendMessage(e.typeChange(node))
+				e.sendChange(connection, node)
+			}
+			if e.protocol == history.Hocuspocus && ctx.Err() == nil && e.drawBoolean(0.3) {
+				e.sendStateless(connection, node)
 			}
 		case message, isOpen := <-connection.messages:
 			if !isOpen {
@@ -116,7 +158,11 @@ func (e *yjsEditor) serveConnection(ctx context.Context, node Node) error {
 				}
 				return nil
 			}
-			if err := e.handleMessage(connection, syncEvent, message); err != nil {
+			handle := e.handleMessage
+			if e.protocol == history.Hocuspocus {
+				handle = e.handleHocuspocusMessage
+			}
+			if err := handle(connection, syncEvent, message); err != nil {
 				return err
 			}
 		}
@@ -132,14 +178,7 @@ func (e *yjsEditor) handleMessage(connection *socket, event history.Event, messa
 	step, payload := d.readNumber(), d.readBytes()
 	if step == syncStep1 {
 		remote, err := decodeStateVector(payload)
-		var missing []history.Span
-		for key := range e.state {
-			start, end := remote.FindFirstMissingClock(key, 0), e.state.FindFirstMissingClock(key, 0)
-			if key.Author == e.author && start < end {
-				missing = append(missing, history.Span{Author: e.author, Clock: start, Length: end - start, IsDeletion: key.IsDeletion})
-			}
-		}
-		connection.sendMessage(encodeSyncMessage(syncStep2, encodeUpdate(missing)))
+		connection.sendMessage(encodeSyncMessage(syncStep2, encodeUpdate(e.listOwnSpans(remote))))
 		return err
 	}
 	if event.Spans, err = decodeUpdate(payload); err != nil {
@@ -172,7 +211,7 @@ func (w *workload) generateYjsEdit(author uint64, state history.YjsState) []hist
 
 // runYjsRequestWriter edits, reads and compacts a Yjs document over HTTP, as a server-side job does.
 func (w *workload) runYjsRequestWriter(ctx context.Context, document string) {
-	author, clientID, state := w.nextID.Add(1), w.generateName("job"), history.YjsState{}
+	author, clientID, state := w.generateAuthor(document), w.generateName("job"), history.YjsState{}
 	for clientSeq := uint64(1); w.sleepAround(ctx, 200*time.Millisecond); clientSeq++ {
 		edit := newAppend(document, clientID, clientSeq)
 		edit.spans = w.generateYjsEdit(author, state)
