@@ -33,6 +33,16 @@ func (f *fixture) dialYjs(t *testing.T, documentID, token string) int {
 	return response.StatusCode
 }
 
+// saturateLoop runs an event of 1 s, so that the next delay finds the node without spare CPU time.
+func saturateLoop(loop *capacitytest.Loop) {
+	isFinished := make(chan struct{})
+	loop.Post(admission.Control, func() {
+		loop.AdvanceClock(time.Second)
+		close(isFinished)
+	})
+	<-isFinished
+}
+
 func TestTenantWithABacklogGetsRetryHintsThroughEveryInterface(t *testing.T) {
 	t.Parallel()
 	issuer, loop := authtest.NewIssuer(t), capacitytest.NewLoop()
@@ -44,6 +54,7 @@ func TestTenantWithABacklogGetsRetryHintsThroughEveryInterface(t *testing.T) {
 
 	grant, _ := issuer.Verifier.Authorize(greedyToken, "greedy", auth.Read)
 	isQueued := make(chan struct{})
+	saturateLoop(loop)
 	loop.Post(admission.Control, func() {
 		// One slow event in a period of heavy load sets a limit. The loop's clock then stands still.
 		loop.ChargeShare(grant.Tenant()+1, 0)
@@ -108,6 +119,7 @@ func TestYjsMessagesUseTheShareOfTheirTenant(t *testing.T) {
 		loop.Post(admission.Edit, func() { results <- loop.HasShare(grant.Tenant()) })
 		return <-results
 	}
+	saturateLoop(loop)
 	// A slow event, while five other tenants each use a tenth of a core, sets the lowest limit.
 	loop.Post(admission.Control, func() {
 		for offset := range admission.Tenant(5) {

@@ -82,7 +82,28 @@ That sum decays in 500 ms. With 200 ms, 0.8% were refused at 50% with pauses of 
 
 On real nodes, `SIGSTOP` paused the loaded one for a fifth of the time, 10 to 30 ms at once. A flood of HTTP reads got 3,600 to 5,100 a second instead of 1,900. The other tenant's p99 was
 66 to 102 ms instead of 40 to 44, and 33 to 40 ms when idle. So the bound of 20 ms does not hold under steal. Without pauses it was 19 to 23 ms against 26 to 30. These are single runs on a shared machine.
-A delay that the process itself causes, such as that of replication for other nodes, still lowers the limit.
+
+## The node's own work
+
+A catch-up, or replication for other nodes, delays the loop as a flood does, so it also drove the limit to its floor. `TestOwnWorkLeavesAHeavyTenantTheSpareCapacity` has seven patterns
+of such work, from 9 ms in every 20 to 300 ms in every second, beside a tenant that needs a third or half of a core. The last column is what a flood adds to another tenant's p99 in the simulator.
+
+| Rule | Patterns with refusals | Added p99, ms |
+|---|---|---|
+| Every delay counts | The only one that was tried | 4 to 24 in 24 runs |
+| A delay counts only above a utilization of 0.8 | Not the one that was tried | 35 to 68 |
+| The same above 0.7; above 0.6; above 0.5 | Not tried. That pattern needs 0.75 | 19 to 39; 4 to 16; 1 to 16 |
+| Above 0.5 more than the base load, which a probe measures whenever a tenant has a backlog | 3 of 7 | 14 to 53. The probes halved the senders' windows, which then overshot |
+| Probes only if a delay outlasts the lowest limit | 4 of 7 | 4 to 26 |
+| Also, one long turn and its backlog do not count | 1 of 7 | 4 to 14 |
+| Also, a limit that is in use rises in proportion to the spare time, and a long turn must not follow a delay | None | 15 to 69 in 24 runs. The limit ended in the lull after the first burst |
+| **Also, a limit lasts for 3 s, and rises by the square root of that proportion** | None | 4 to 19 in 24 runs |
+
+We expected utilization alone to suffice, since a node with spare CPU should be prompt. But a real node under a limited flood is already 62 to 79% busy: at 920 creations a second it used
+0.74 cores, and at 2,400 only 0.86, because turns become batches. For the same reason, the base load cannot be extrapolated from two loads. Only a pause of the tenant shows it.
+Timing the node's own events would miss what they cost in syncs and other goroutines, and one frame carries both kinds of work.
+
+A tenant that needs more than half of the node can still be limited by short bursts of many small events. The node cannot tell those from the bursts of that tenant's own commits and collections.
 
 ## What has no share
 

@@ -39,6 +39,8 @@ type Config struct {
 	Wake func()
 	// GetCPUTime, unless it is nil, returns the CPU time that the process has used.
 	GetCPUTime func() time.Duration
+	// GetProcessorCount returns the number of cores that the process may use now. GetCPUTime requires it.
+	GetProcessorCount func() int
 }
 
 // Controller schedules and admits the work of one node. Its methods are safe for concurrent use,

@@ -23,7 +23,7 @@ func newTestLoop() *testLoop {
 	l := &testLoop{clock: host.NewClock(time.Time{})}
 	l.Controller = admission.New(admission.Config{
 		Clock: l.clock, Now: func() time.Duration { return l.now }, Wake: func() {},
-		GetCPUTime: func() time.Duration { return l.now - l.unusedTime },
+		GetCPUTime: func() time.Duration { return l.now - l.unusedTime }, GetProcessorCount: func() int { return 1 },
 	})
 	return l
 }

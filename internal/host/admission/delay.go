@@ -53,11 +53,7 @@ func (c *Controller) sampleDelay(now time.Duration) {
 		delay = max(delay, now-deadline)
 	}
 	c.meanDelay.recordSample(now, delay)
-	if c.shares.hasSeveralTenants() {
-		// No limit on a tenant shortens the time in which the process gets no CPU.
-		stolen := c.shares.stolenTime.update(now, delay, c.config.GetCPUTime)
-		c.shares.peakDelay = max(c.shares.peakDelay, max(delay, c.clientDelays[Edit])-stolen)
-	}
+	c.shares.recordDelay(now, delay, c.clientDelays[Edit], c.config.GetCPUTime)
 }
 
 // getQueueWait returns the age of the oldest queued event of class.

@@ -54,9 +54,10 @@ func (c *Controller) IsClosed() bool {
 // RunTurn runs queued events for a bounded time, then the due timers, and then endTurn. If it returns
 // true, events remain, and the loop must call it again without waiting for Config.Wake.
 func (c *Controller) RunTurn(endTurn func()) (hasEvents bool) {
-	c.runEvents()
+	startedAt := c.runEvents()
 	c.config.Clock.RunTimers()
 	endTurn()
+	c.shares.recordTurn(startedAt, c.config.Now())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, hasEvents = c.events.SelectClass()
@@ -67,7 +68,7 @@ func (c *Controller) RunTurn(endTurn func()) (hasEvents bool) {
 }
 
 // runEvents does not hold the mutex during an event, which may post others or panic.
-func (c *Controller) runEvents() {
+func (c *Controller) runEvents() (startedAt time.Duration) {
 	clock, startedAt := c.config.Clock, c.config.Now()
 	clock.SetNow(startedAt)
 	c.mutex.Lock()
@@ -97,6 +98,7 @@ func (c *Controller) runEvents() {
 		c.events.Charge(class, int64(clock.Now()-eventStartedAt))
 	}
 	c.mutex.Unlock()
+	return startedAt
 }
 
 // GetEventWait returns how long the running event has waited in the queue. Only the event loop calls it.

@@ -1,10 +1,6 @@
 package admission
 
-import (
-	"cmp"
-	"math"
-	"time"
-)
+import "time"
 
 // Tenant identifies those who share one part of a node's capacity. The work of NoTenant is never limited.
 type Tenant uint32
@@ -12,24 +8,7 @@ type Tenant uint32
 // NoTenant is that of the node's own work, and of every client of a node without tokens.
 const NoTenant Tenant = 0
 
-// All tenants have one limit on the CPU time that they may start each second. The node lowers it while its delay is above
-// shareTargetDelay, and raises it otherwise. That is max-min fairness: a tenant below the limit never waits. Costs are
-// estimates, and the feedback corrects their scale. journal/decisions/tenant-shares.md has the alternatives.
 const (
-	// shareTargetDelay keeps an ack, which waits for the event loop several times, within 20 ms of an idle node's. The
-	// ratio of the two factors lets about one period in 18 exceed it.
-	shareTargetDelay             = 5 * time.Millisecond
-	sharePeriod                  = 50 * time.Millisecond
-	limitDecrease, limitIncrease = 0.7, 1.02
-	// A burst lowers the limit for as long as its backlog lasts, far below the capacity. So the limit then rises by
-	// limitRecovery, up to recoveryFraction of the heaviest load during that delay.
-	limitRecovery, recoveryFraction = 1.3, 0.5
-	// A tenant below minLimit, in cores, is never limited. A node that many tenants load evenly thus keeps its whole capacity.
-	minLimit = 0.1
-	// minTotalLoad is the load of all tenants, in cores, below which they are not the cause of a delay.
-	minTotalLoad = 0.25
-	// The limit ends when it exceeds the heaviest tenant's load by the factor maxLimitSlack.
-	maxLimitSlack = 4
 	// A tenant may use the share of maxShareLead in advance. One request takes at most the share of maxShareDebt.
 	maxShareLead, maxShareDebt = 5 * time.Millisecond, 250 * time.Millisecond
 	// tenantLifetime is the least time for which a node remembers an idle tenant.
@@ -38,18 +17,10 @@ const (
 
 // shares belongs to the event loop.
 type shares struct {
-	// limit is in cores, and is 0 while there is none.
-	limit float64
-	// delayedLoad is the heaviest load in the last run of delayed periods. wasDelayed is set while that run lasts.
-	delayedLoad float64
-	wasDelayed  bool
+	shareLimit
 	// recent has the tenants that were active since rotatedAt, and earlier the others.
 	recent, earlier map[Tenant]*share
 	rotatedAt       time.Duration
-	stolenTime      stolenTime
-
-	// These fields describe the period since periodStartedAt.
-	periodStartedAt, totalCost, heaviestCost, peakDelay time.Duration
 }
 
 // share is the use of one tenant.
@@ -74,10 +45,9 @@ type tenantClass struct {
 	class  Class
 }
 
-func (s *shares) getShare(tenant Tenant, now time.Duration) *share {
-	if now >= s.periodStartedAt+sharePeriod {
-		s.endPeriod(now)
-	}
+func (c *Controller) getShare(tenant Tenant, now time.Duration) *share {
+	s := &c.shares
+	s.advancePeriod(now, &c.config)
 	if s.recent == nil || now >= s.rotatedAt+tenantLifetime {
 		s.recent, s.earlier, s.rotatedAt = map[Tenant]*share{}, s.recent, now
 	}
@@ -89,39 +59,8 @@ func (s *shares) getShare(tenant Tenant, now time.Duration) *share {
 		delete(s.earlier, tenant)
 		s.recent[tenant] = found
 	}
+	s.hasSeveralTenants = len(s.recent)+len(s.earlier) > 1
 	return found
-}
-
-func (s *shares) hasSeveralTenants() bool { return len(s.recent)+len(s.earlier) > 1 }
-
-func (s *shares) endPeriod(now time.Duration) {
-	seconds := (now - s.periodStartedAt).Seconds()
-	heaviestLoad, isDelayed := s.heaviestCost.Seconds()/seconds, s.peakDelay > shareTargetDelay
-	if isDelayed && (!s.wasDelayed || heaviestLoad > s.delayedLoad) {
-		s.delayedLoad = heaviestLoad
-	}
-	s.wasDelayed = isDelayed
-	switch {
-	case !s.hasSeveralTenants():
-		s.limit = 0 // A tenant that is alone delays nobody, and gets the throughput of long turns.
-	case isDelayed && s.totalCost.Seconds()/seconds > minTotalLoad:
-		s.limit = max(minLimit, limitDecrease*min(cmp.Or(s.limit, heaviestLoad), heaviestLoad))
-	case s.limit > max(1, maxLimitSlack*heaviestLoad):
-		s.limit = 0
-	case s.limit*limitRecovery < recoveryFraction*s.delayedLoad:
-		s.limit *= limitRecovery
-	default:
-		s.limit *= math.Pow(limitIncrease, min(seconds, tenantLifetime.Seconds())/sharePeriod.Seconds())
-	}
-	s.periodStartedAt, s.totalCost, s.heaviestCost, s.peakDelay = now, 0, 0, 0
-}
-
-// getDuration returns the time in which the limit allows cost.
-func (s *shares) getDuration(cost time.Duration) time.Duration {
-	if s.limit == 0 {
-		return 0
-	}
-	return min(time.Duration(float64(cost)/s.limit), time.Hour)
 }
 
 func (s *share) hasCredit(now time.Duration) bool { return s.paidAt <= now+maxShareLead }
@@ -132,7 +71,7 @@ func (c *Controller) HasShare(tenant Tenant) bool {
 		return true
 	}
 	now := c.config.Clock.Now()
-	found := c.shares.getShare(tenant, now)
+	found := c.getShare(tenant, now)
 	return found.waiting == nil && found.hasCredit(now)
 }
 
@@ -142,7 +81,7 @@ func (c *Controller) ChargeShare(tenant Tenant, cost time.Duration) {
 		return
 	}
 	s, now := &c.shares, c.config.Clock.Now()
-	charged := s.getShare(tenant, now)
+	charged := c.getShare(tenant, now)
 	if charged.periodStartedAt != s.periodStartedAt {
 		charged.periodCost, charged.periodStartedAt = 0, s.periodStartedAt
 	}
@@ -156,7 +95,7 @@ func (c *Controller) ChargeShare(tenant Tenant, cost time.Duration) {
 // loop calls it, for work that has passed CheckShare.
 func (c *Controller) AwaitShare(tenant Tenant, class Class, cost time.Duration, start func()) {
 	now := c.config.Clock.Now()
-	delayed := c.shares.getShare(tenant, now)
+	delayed := c.getShare(tenant, now)
 	if delayed.waiting == nil {
 		delayed.waiting = NewQueue[waitingWork](int64(editTurnDuration))
 		c.scheduleShare(delayed)
@@ -180,14 +119,22 @@ func (c *Controller) UseShare(tenant Tenant, class Class, cost time.Duration, st
 }
 
 func (c *Controller) scheduleShare(delayed *share) {
-	c.config.Clock.Schedule(max(delayed.paidAt-maxShareLead-c.config.Clock.Now(), time.Millisecond), func() { c.startWaitingWork(delayed) })
+	minDelay := time.Millisecond
+	if c.shares.baseLoad.probe != nil {
+		minDelay = maxShareLead // The probe would count the cost of these turns.
+	}
+	c.config.Clock.Schedule(max(delayed.paidAt-maxShareLead-c.config.Clock.Now(), minDelay), func() { c.startWaitingWork(delayed) })
 }
 
 // startWaitingWork starts at most a turn's worth, also after the limit has ended.
 func (c *Controller) startWaitingWork(delayed *share) {
 	now, startedCost := c.config.Clock.Now(), time.Duration(0)
+	c.shares.advancePeriod(now, &c.config)
 	class, found := delayed.waiting.SelectClass()
 	for ; found && delayed.hasCredit(now) && startedCost < editTurnDuration; class, found = delayed.waiting.SelectClass() {
+		if c.shares.baseLoad.holdsWork(delayed.waitingCosts[class]) {
+			break
+		}
 		next := delayed.waiting.Pop(class)
 		delayed.waiting.Charge(class, int64(next.cost))
 		delayed.waitingCosts[class], startedCost = delayed.waitingCosts[class]-next.cost, startedCost+next.cost
@@ -207,6 +154,9 @@ func (c *Controller) publishBacklog(delayed *share, class Class) {
 	var wait time.Duration
 	if delayed.waiting.Len(class) > 0 {
 		wait = max(c.shares.getDuration(delayed.waitingCosts[class]), c.config.Clock.Now()-delayed.waiting.Peek(class).queuedAt)
+	}
+	if wait >= BusyDelay {
+		c.shares.baseLoad.recordBacklog(c.config.Clock.Now())
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

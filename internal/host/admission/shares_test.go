@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -171,21 +170,50 @@ func TestCPUStealLeavesAHeavyTenantTheSpareCapacity(t *testing.T) {
 	}
 }
 
+// startOwnWork posts eventCount events of the class Control, which together take cost, in each interval.
+func (l *testLoop) startOwnWork(interval, cost time.Duration, eventCount int) (stop func()) {
+	isStopped := false
+	var postEvents func()
+	postEvents = func() {
+		for range eventCount {
+			l.Post(admission.Control, func() { l.now += cost / time.Duration(eventCount) })
+		}
+		if !isStopped {
+			l.clock.Schedule(interval, postEvents)
+		}
+	}
+	postEvents()
+	return func() { isStopped = true }
+}
+
 func TestOwnWorkLeavesAHeavyTenantTheSpareCapacity(t *testing.T) {
-	loop := newTestLoop()
-	loop.startTypist(typingTenant)
-	latencies := loop.startBackend(floodingTenant, 3*requestCost)
-	// With these 0.4 cores, the node needs about 0.75.
-	var catchUp func()
-	catchUp = func() {
-		loop.Post(admission.Control, func() { loop.now += 20 * time.Millisecond })
-		loop.clock.Schedule(50*time.Millisecond, catchUp)
+	for _, test := range []struct {
+		interval, cost  time.Duration
+		eventCount      int
+		requestInterval time.Duration
+	}{
+		// With these 0.4 cores, the node needs about 0.75.
+		{50 * time.Millisecond, 20 * time.Millisecond, 1, 3 * requestCost},
+		{50 * time.Millisecond, 20 * time.Millisecond, 200, 3 * requestCost},
+		{20 * time.Millisecond, 9 * time.Millisecond, 30, 3 * requestCost},
+		{130 * time.Millisecond, 40 * time.Millisecond, 10, 3 * requestCost},
+		{300 * time.Millisecond, 60 * time.Millisecond, 1, 2 * requestCost},
+		{400 * time.Millisecond, 20 * time.Millisecond, 1, 2 * requestCost},
+		{time.Second, 300 * time.Millisecond, 300, 3 * requestCost},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			loop := newTestLoop()
+			typistLatencies, latencies := loop.startTypist(typingTenant), loop.startBackend(floodingTenant, test.requestInterval)
+			stopOwnWork := loop.startOwnWork(test.interval, test.cost, test.eventCount)
+			loop.runFor(time.Minute, 0)
+			require.Zero(t, countAbove(*latencies, admission.MaxDelay), "refused or late requests of %d", len(*latencies))
+
+			stopOwnWork()
+			loop.startFlood(otherFloodingTenant, 1000)
+			loop.runFor(3*time.Second, 0)
+			*typistLatencies = nil
+			loop.runFor(10*time.Second, 0)
+			require.Less(t, countAbove(*typistLatencies, 20*time.Millisecond), len(*typistLatencies)/100, "a flood after the own work")
+		})
 	}
-	catchUp()
-	loop.runFor(time.Minute, 0)
-	var symptom error
-	if count := countAbove(*latencies, admission.MaxDelay); count > 0 {
-		symptom = fmt.Errorf("%d of %d requests were refused or late", count, len(*latencies))
-	}
-	knownbug.ExpectFailure(t, symptom)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +43,9 @@ type Loop struct {
 func New[A Alarm](newAlarm func(onExpiry func()) A) *Loop {
 	now := time.Now()
 	l := &Loop{clock: host.NewClock(now), startedAt: now, wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
-	l.alarm, l.admission = newAlarm(l.wake), admission.New(admission.Config{Clock: l.clock, Now: l.Now, Wake: l.wake, GetCPUTime: nonblocking.GetCPUTime})
+	l.alarm, l.admission = newAlarm(l.wake), admission.New(admission.Config{
+		Clock: l.clock, Now: l.Now, Wake: l.wake, GetCPUTime: nonblocking.GetCPUTime, GetProcessorCount: func() int { return runtime.GOMAXPROCS(0) },
+	})
 	l.probe = NewInputProbe(newAlarm)
 	l.AnswerUnread = func(*wire.Frame) {}
 	l.watchdog = NewWatchdog(WatchdogConfig{
