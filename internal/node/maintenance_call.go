@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -24,6 +26,9 @@ const callCopyCount = 3
 
 // callIdleTimeout releases the memory of a stalled upload before a command that waits for it times out.
 const callIdleTimeout = time.Minute
+
+// resultPadding is a MaintenanceResult whose wire_version is 0, which a decoder merges with the result that follows.
+var resultPadding = protowire.AppendVarint(protowire.AppendTag(nil, 4, protowire.VarintType), 0)
 
 // idleTimeoutReader reads a request's body. The server clears the last deadline at the body's end.
 type idleTimeoutReader struct {
@@ -47,16 +52,14 @@ func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 		problem.Write(w, protocol.NewError(protocol.CodeInvalidRequest, "Content-Length is required, and must be at most %d", host.MaxFrameBytes))
 		return
 	}
-	controller, sizeBytes := n.loop.Admission(), callCopyCount*int(r.ContentLength)
-	for retryAfter, isAdmitted := controller.Admit(admission.Background, sizeBytes); !isAdmitted; {
-		select {
-		case <-time.After(retryAfter):
-			retryAfter, isAdmitted = controller.Admit(admission.Background, sizeBytes)
-		case <-r.Context().Done():
+	// A large call is admitted before its upload. A small one is admitted afterwards, when its response can show progress.
+	uploadBytes, controller := 0, n.loop.Admission()
+	if r.ContentLength > capacity.MaxSmallInputBytes {
+		if uploadBytes = callCopyCount * int(r.ContentLength); awaitAdmission(r.Context(), controller, uploadBytes) != nil {
 			return
 		}
+		defer controller.Release(admission.Background, uploadBytes)
 	}
-	defer controller.Release(admission.Background, sizeBytes)
 	call, encoded := &wire.MaintenanceCall{}, make([]byte, r.ContentLength)
 	_, err := io.ReadFull(idleTimeoutReader{r.Body, http.NewResponseController(w)}, encoded)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -74,11 +77,17 @@ func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/protobuf")
-	stopStatus := scheduleStatus(w)
-	result, err := eventloop.Call(r.Context(), n.loop, func(done func(*wire.MaintenanceResult)) {
-		n.fabric.Maintenance().Execute(call, done)
-	})
-	if hasSentStatus := stopStatus(); err != nil && hasSentStatus {
+	stopPadding := startPadding(w, n.gate.IsHung)
+	var result *wire.MaintenanceResult
+	if uploadBytes == 0 {
+		if err = awaitAdmission(r.Context(), controller, callCopyCount*len(encoded)); err == nil {
+			defer controller.Release(admission.Background, callCopyCount*len(encoded))
+		}
+	}
+	if err == nil {
+		result, err = eventloop.Call(r.Context(), n.loop, func(done func(*wire.MaintenanceResult)) { n.fabric.Maintenance().Execute(call, done) })
+	}
+	if hasSentStatus := stopPadding(); err != nil && hasSentStatus {
 		panic(http.ErrAbortHandler)
 	} else if err != nil {
 		problem.Write(w, protocol.NewError(protocol.CodeUnavailable, "%v", err))
@@ -91,20 +100,45 @@ func (n *node) serveMaintenanceCall(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// scheduleStatus sends the status 200 at the deadline of a request. A backup's read may wait longer for its
-// content, and the result of a call has its own error. The caller must not use w before stop.
-func scheduleStatus(w http.ResponseWriter) (stop func() (hasSentStatus bool)) {
-	sent := make(chan struct{})
-	timer := time.AfterFunc(timeouts.GatewayDeadline, func() {
-		_ = http.NewResponseController(w).Flush() // It fails only if the command has disconnected.
-		close(sent)
-	})
-	return func() bool {
-		if timer.Stop() {
-			return false
+// awaitAdmission fails only at the end of ctx. Otherwise the caller must release sizeBytes.
+func awaitAdmission(ctx context.Context, controller *admission.Controller, sizeBytes int) error {
+	for {
+		retryAfter, isAdmitted := controller.Admit(admission.Background, sizeBytes)
+		if isAdmitted {
+			return nil
 		}
-		<-sent
-		return true
+		select {
+		case <-time.After(retryAfter):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// startPadding sends the status 200 at the deadline of a request, and from then on resultPadding, unless the event loop is hung. A
+// backup's read may wait longer for its content, and the result of a call has its own error. The caller must not use w before stop.
+func startPadding(w http.ResponseWriter, isHung func() bool) (stop func() (hasSentStatus bool)) {
+	stopRequested, stopped := make(chan struct{}), make(chan bool)
+	go func() {
+		hasSentStatus := false
+		for delay := timeouts.GatewayDeadline; ; delay = timeouts.ProgressNotice {
+			select {
+			case <-stopRequested:
+				stopped <- hasSentStatus
+				return
+			case <-time.After(delay):
+			}
+			if !hasSentStatus || !isHung() {
+				// These fail only if the command has disconnected.
+				_, _ = w.Write(resultPadding)
+				_ = http.NewResponseController(w).Flush()
+				hasSentStatus = true
+			}
+		}
+	}()
+	return func() bool {
+		close(stopRequested)
+		return <-stopped
 	}
 }
 

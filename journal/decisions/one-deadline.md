@@ -38,8 +38,22 @@ incomplete body instead of an error code. An attempt of a `PATCH` could always t
 
 A model acting as an independent tester limited each node to 8 Mbit/s. One append of 4 MiB without `client_id` was then stored at least 11 times, and never got an error other than `in_progress` or `overloaded`.
 Its step timed out while the edit was still being replicated, and the repetition silently started a new job. A repetition now gets that retryable failure (`TestRepetitionGetsTheRetryableFailureOfASlowAppend`).
-A step still allows for only 2 MiB/s, so a snapshot of 10 MiB timed out in every attempt on those links. Its deadline would have to follow the progress of the replication.
-`TestLargeWriteSucceedsOnAVerySlowLink` is expected to fail. A backup's read on the admin port has no interim response, so it is silent while its page is in transit. That has no test.
+A step allowed for only 2 MiB/s, so a snapshot of 10 MiB timed out in every attempt on those links.
+
+**The deadline of a large write now follows its progress** (`routing/deadline.go`). Only the node that holds a request sees that progress, so each node before it just waits for its call.
+
+| option | result |
+|---|---|
+| A lower fixed rate | Not built. A stalled snapshot of 128 MiB would wait for an hour |
+| Messages that report the progress to each earlier hop | Not built. The link already fails a call whose connection is silent, so only the owner needs a rule |
+| The owner answers with a timeout after 4.5 s without a commit | Not kept. One log entry needs that long for two followers at 57 KiB/s |
+| **The same after 10 s** | In the simulator, 8 MiB succeed at 512 KiB/s, 2 MiB at 128 KiB/s and 400 KiB at 96 KiB/s, from four kinds of entry node |
+
+At 32 KiB/s, an edit of 100 KiB still got `site_isolated`. The likely cause is that it borrows the control connection, where it delays the link's probes.
+An owner of 0.3.0 never answers a stalled request, so the extension starts once the upgrade is finalized.
+
+A backup's read got its status at the deadline, but no further byte while its page was in transit, and the command gives up after 158 s of silence. It was also silent while it waited for admission.
+It now gets two bytes that decode to nothing every 2.5 s, unless the event loop is hung (`TestSlowCallShowsProgressUntilTheLoopHangs`).
 
 Under overload, the audit reported 3 of 265,605 requests as late. All were successful reads of 5.3 to 6.2 s, and the log of one shows 4.2 s before its transfer began. The audit had no time of the first byte,
 so it is unknown whether theirs were in time. It now records that time, and bounds it for reads. For other requests it still bounds the result.

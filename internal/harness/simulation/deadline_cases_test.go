@@ -206,15 +206,62 @@ func TestLargeWriteOnASlowLinkFinishesAfterTheDeadline(t *testing.T) {
 }
 
 func TestLargeWriteSucceedsOnAVerySlowLink(t *testing.T) {
-	s := newScript(t, func(config *clusterConfig) { config.world.BytesPerSecond = 1 << 19 })
-	getResponse := s.startLargeWrite("X")
-	require.True(t, s.RunUntil(2*time.Minute, func() bool { return getResponse() != nil }))
-	var symptom error
-	if failure := getResponse().Error; failure != nil {
-		require.True(t, failure.IsRetryable(), failure)
-		symptom = fmt.Errorf("a snapshot of 8 MiB has failed at 512 KiB/s: %s", failure.Message)
+	// Z has two nodes, one of which passes the request to the other. A is the owner, and B a follower.
+	for _, entry := range []struct {
+		site      string
+		nodeIndex int
+	}{{"Z", 0}, {"Z", 1}, {"A", 0}, {"B", 0}} {
+		for name, test := range map[string]struct {
+			bytesPerSecond int
+			request        *wire.Request
+		}{
+			"snapshot": {512 << 10, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1, Data: make([]byte, 8<<20)}}}},
+			"edit":     {128 << 10, newLargeAppend(2 << 20)},
+			"attached": {96 << 10, newLargeAppend(400 << 10)},
+		} {
+			t.Run(fmt.Sprint(name, entry), func(t *testing.T) {
+				s := newScript(t, func(config *clusterConfig) {
+					config.nodeCounts[len(config.nodeCounts)-1], config.world.BytesPerSecond = 2, test.bytesPerSecond
+				})
+				s.largeSnapshotSeqs = []uint64{1}
+				var response *wire.Response
+				testbed.ConnectTo(s.getNodes(entry.site)[entry.nodeIndex]).Submit(s.id, test.request, func(answer *wire.Response) { response = answer })
+				require.True(t, s.RunUntil(2*time.Minute, func() bool { return response != nil }))
+				require.Nil(t, response.Error, response.Error.GetMessage())
+			})
+		}
 	}
-	knownbug.ExpectFailure(t, symptom)
+}
+
+func newLargeAppend(sizeBytes int) *wire.Request {
+	edits := &wire.Append{ClientId: "large", FirstClientSeq: 1, Edits: [][]byte{make([]byte, sizeBytes)}}
+	return &wire.Request{Operation: &wire.Request_Append{Append: edits}}
+}
+
+func TestLargeWriteIsRefusedOnceItsProgressStops(t *testing.T) {
+	hangDisk := func(node *world.Node) { node.Disk.SetHung(true) }
+	for name, test := range map[string]struct {
+		entrySite, faultySites string
+		faultTime              time.Duration
+		injectFault            func(*world.Node)
+	}{
+		"pause in the transfer":            {"X", "ABC", 10 * time.Second, (*world.Node).Pause},
+		"pause in the replication":         {"X", "BC", 30 * time.Second, (*world.Node).Pause},
+		"hung disks in the replication":    {"X", "BC", 30 * time.Second, hangDisk},
+		"hung disks for an owner's client": {"A", "BC", 12 * time.Second, hangDisk},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, func(config *clusterConfig) { config.world.BytesPerSecond = 384 << 10 })
+			getResponse := s.startLargeWrite(test.entrySite)
+			hasAnswer := func() bool { return getResponse() != nil }
+			require.False(t, s.RunUntil(test.faultTime, hasAnswer))
+			for _, node := range s.getNodes(test.faultySites) {
+				test.injectFault(node)
+			}
+			require.True(t, s.RunUntil(3*service.RequestTimeout, hasAnswer))
+			require.True(t, getResponse().Error.IsRetryable())
+		})
+	}
 }
 
 func TestSlowReadThatAcceptsAnInterimResponseIsRefusedWithoutProgress(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -29,6 +30,9 @@ type arrival struct {
 	// receivedAt is when the gateway received the request, on this node's clock. It omits the time on the
 	// network, so the request never expires here before it does at its sender.
 	receivedAt, deadline time.Duration
+	// extension is the result of GetExtension. Unless it is 0, stallTimer runs while the request waits at this node's replica.
+	extension  time.Duration
+	stallTimer *host.Timer
 	// admittedBytes is what the request holds of the memory budget.
 	admittedBytes int
 	// forwardCount includes the forwards from this node that failed (I5).
@@ -88,6 +92,7 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	arrived := &arrival{
 		router: r, from: from, fromBootID: from.BootID(), message: message, request: request, forwardCount: request.ForwardCount,
 		receivedAt: receivedAt, deadline: receivedAt + GetTimeout(sizeBytes), arrivedAt: arrivedAt, dequeuedAt: r.env.Clock.Now(),
+		extension: GetExtension(r.env, sizeBytes),
 	}
 	if arrived.joinEarlierCopy() {
 		return
@@ -127,23 +132,38 @@ func (a *arrival) leaveShareQueue() {
 
 // dispatchRequest runs after each wait of the request: in the queue, for an election or for a forward.
 func (a *arrival) dispatchRequest() {
+	a.stopStallTimer()
 	switch now := a.router.env.Clock.Now(); {
 	case a.from.BootID() != a.fromBootID:
 		// The sender has restarted. A subscription would pass for one of its new boot.
 		a.releaseBytes()
 	case now >= a.deadline:
-		a.replyToSender(&wire.Response{Error: newTimeoutError(), ForwardCount: a.forwardCount})
+		a.replyWithTimeout()
 	case a.request.FromGateway:
 		request := CopyRequest(a.request)
 		request.RouteToken, request.HasAbandonedAttempt = a.request.RouteToken, a.request.HasAbandonedAttempt
 		request.SetElapsed(now - a.receivedAt)
 		a.router.handler.ServeGatewayRequest(a.from, a.message.Key, request, a.replyToSender)
 	default:
+		if a.extension > 0 {
+			a.stallTimer = a.router.watchCommits(a.message.Key, a.deadline, a.extension, a.replyWithTimeout)
+		}
 		a.serveOrForward()
 	}
 }
 
+func (a *arrival) stopStallTimer() {
+	if a.stallTimer != nil {
+		a.stallTimer.Stop()
+	}
+}
+
+func (a *arrival) replyWithTimeout() {
+	a.replyToSender(&wire.Response{Error: newTimeoutError(), ForwardCount: a.forwardCount})
+}
+
 func (a *arrival) replyToSender(response *wire.Response) {
+	a.stopStallTimer()
 	a.releaseBytes()
 	a.addTiming(response)
 	response.IsThrottled, response.IsUnsent = a.isThrottled, false
@@ -170,7 +190,7 @@ func (a *arrival) releaseBytes() {
 // example, never answers the requests that it holds.
 func (r *Router) releaseExpiredArrivals() {
 	for arrived := range r.admitted {
-		if arrived.deadline <= r.env.Clock.Now() {
+		if arrived.deadline+arrived.extension <= r.env.Clock.Now() {
 			arrived.releaseBytes()
 		}
 	}

@@ -119,6 +119,7 @@ func (a *arrival) getFollowedVersion() location.Version {
 func (a *arrival) forwardRequest(record *wire.Record) {
 	router, key := a.router, a.message.Key
 	a.forwardCount++
+	a.stopStallTimer()
 	request := stampRequest(a.request, record, false)
 	request.ForwardCount, request.EntrySite = a.forwardCount, GetEntrySite(a.from, a.request)
 	request.Relayed = location.VersionOf(record) == a.getFollowedVersion()
@@ -126,7 +127,7 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 	owner := router.links.GetPeer(location.Owner(record))
 	a.forwardTarget, a.forwardedAt = owner, router.env.Clock.Now()
 	request.SetElapsed(router.env.Clock.Now() - a.receivedAt)
-	owner.Call(wire.NewRequestMessage(key, request), a.deadline-router.env.Clock.Now(), func(reply *wire.Message, err error) {
+	owner.Call(wire.NewRequestMessage(key, request), a.deadline+a.extension-router.env.Clock.Now(), func(reply *wire.Message, err error) {
 		response := reply.GetResponse()
 		a.forwardCount = max(a.forwardCount, response.GetForwardCount())
 		a.isInDoubt = response == nil || response.Error.IsRetryable()

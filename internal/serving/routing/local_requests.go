@@ -31,6 +31,8 @@ type localRequest struct {
 	response *wire.Response
 	service  timing.Service
 	hasEnded bool
+	// stallTimer is nil for a request without an extension, which expiryTimer ends.
+	stallTimer *host.Timer
 }
 
 func newLocalRequests(router *Router) *localRequests {
@@ -92,7 +94,11 @@ func (l *localRequests) serveIfOwned(key string, pending *pendingRequest) bool {
 		l.last.next = added
 	}
 	l.last = added
-	l.expiryTimer.RunWithin(pending.deadline - router.env.Clock.Now())
+	if extension := GetExtension(router.env, pending.sizeBytes); extension > 0 {
+		added.stallTimer = router.watchCommits(key, pending.deadline, extension, func() { l.expireRequest(added) })
+	} else {
+		l.expiryTimer.RunWithin(pending.deadline - router.env.Clock.Now())
+	}
 	if replica.IsOwner() {
 		l.serveRequest(replica, added)
 		return true
@@ -141,6 +147,9 @@ func (r *Router) isQuorumOverdue(replica *replication.Replica) bool {
 }
 
 func (l *localRequests) removeRequest(ended *localRequest) {
+	if ended.stallTimer != nil {
+		ended.stallTimer.Stop()
+	}
 	for ended.hasEnded = true; l.first != nil && l.first.hasEnded; {
 		removed := l.first
 		l.first, removed.next = removed.next, nil
@@ -194,7 +203,7 @@ func (l *localRequests) expireRequests() {
 	var expired []*localRequest
 	for waiting := l.first; waiting != nil; waiting = waiting.next {
 		switch {
-		case waiting.hasEnded:
+		case waiting.hasEnded || waiting.stallTimer != nil:
 		case waiting.deadline <= now:
 			expired = append(expired, waiting)
 		default:
@@ -202,7 +211,11 @@ func (l *localRequests) expireRequests() {
 		}
 	}
 	for _, ended := range expired {
-		l.router.statistics.Timeouts++
-		l.answerRequest(ended, &wire.Response{Error: newTimeoutError()})
+		l.expireRequest(ended)
 	}
+}
+
+func (l *localRequests) expireRequest(ended *localRequest) {
+	l.router.statistics.Timeouts++
+	l.answerRequest(ended, &wire.Response{Error: newTimeoutError()})
 }

@@ -12,20 +12,12 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
-	"github.com/bivane/fabric/internal/serving/service"
 )
 
-const (
-	// MaxForwardCount bounds the forwards of one attempt (I5).
-	MaxForwardCount = 3
-	// minBytesPerSecond is the rate below which a large request counts as making no progress.
-	minBytesPerSecond = 2 << 20
-	// MaxTimeout is longer than a router holds any request.
-	MaxTimeout = 3*timeouts.Request + service.MaxDocumentBytes/minBytesPerSecond*time.Second
-)
+// MaxForwardCount bounds the forwards of one attempt (I5).
+const MaxForwardCount = 3
 
 // Handler connects the router to the owner's and the directory's side of the node.
 type Handler interface {
@@ -111,11 +103,6 @@ func NewRouter(env *host.Environment, links *link.Manager, ring *overlay.Overlay
 	r.Windows = Windows{clock: env.Clock, windows: map[windowKey]*Window{}}
 	r.local, r.shardRecords = newLocalRequests(r), loadShardRecords(r)
 	return r
-}
-
-// GetTimeout returns how long a router retries a request of sizeBytes.
-func GetTimeout(sizeBytes int) time.Duration {
-	return timeouts.RequestDeadline + time.Duration(sizeBytes)*time.Second/minBytesPerSecond
 }
 
 // Submit takes the operation of request to the owner of key, retrying until request.ElapsedMs reaches

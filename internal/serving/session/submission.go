@@ -111,7 +111,8 @@ func (s submission) callRouter(window *routing.Window) {
 	s.sentAt, request.FromGateway = m.env.Clock.Now(), true
 	request.SetElapsed(s.sentAt - s.receivedAt)
 	window.TakeSlot()
-	peer.Call(wire.NewRequestMessage(s.key, request), s.getRemainingTime()+routerMargin, func(reply *wire.Message, err error) {
+	timeout := s.getRemainingTime() + routerMargin + routing.GetExtension(m.env, request.SizeVT())
+	peer.Call(wire.NewRequestMessage(s.key, request), timeout, func(reply *wire.Message, err error) {
 		window.ReleaseSlot()
 		m.router.Windows.RecordResponse(peer, request, window, s.sentAt, reply.GetResponse())
 		if err == nil {
