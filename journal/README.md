@@ -251,7 +251,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An edit that the first release stored was applied again under the next user](bugs/first-release-edit-applied-twice.md)
 - [A revival by the first release did not supersede a longer log](bugs/first-release-revival-lowers-index.md)
 - [A home shard that 4039bb0 had revived never regained its documents](bugs/first-release-revival-not-reregistered.md)
-- [Flapping links add too many moves (open)](bugs/flapping-links-add-moves.md)
+- [Flapping links added moves](bugs/flapping-links-add-moves.md)
 - [A flush that would have freed space waited for space, and blocked every erasure](bugs/flush-space-check-blocks-erasures.md)
 - [A follower without disk space made a move fail with `move_refused`](bugs/follower-size-refusal-fails-move.md)
 - [A node with a damaged catalog erased a replica that a revived home shard did not list yet](bugs/forgotten-replica-erased-after-revival.md)

@@ -21,15 +21,26 @@ const spareVoterShare = 0.2
 // ChooseFollowers implements part of migration.Handler: the nearest nodes in other failure domains.
 // Among sites that are about equally near, one of holders wins, because it needs no transfer.
 func (p *Placer) ChooseFollowers(group location.Group, count int, holders []*wire.Node) []*wire.Node {
-	findHolder := func(site string) int {
-		return slices.IndexFunc(holders, func(node *wire.Node) bool {
-			return node.Site == site && p.links.GetPeer(node).IsAvailable() && p.getImpairment(node).SyncDelay == 0
-		})
+	sites := p.RankFollowerSites(group, holders)
+	if len(holders) == 0 {
+		// A move can wait until a node has restarted, but a creation cannot.
+		sites = p.removeStoppingSites(group.Key, sites)
 	}
+	chosen := p.ChooseNodes(group, sites, []*wire.Node{p.env.Self}, count+1)[1:]
+	for index, node := range chosen {
+		if holder := p.findHealthyHolder(holders, node.Site); holder != nil && holder.FailureDomain == node.FailureDomain {
+			chosen[index] = holder
+		}
+	}
+	return chosen
+}
+
+// RankFollowerSites returns the other sites that may take a follower of group, the best first. An impairment counts as distance.
+func (p *Placer) RankFollowerSites(group location.Group, holders []*wire.Node) []*overlay.Site {
 	getDistance := func(site *overlay.Site) time.Duration {
 		rtt := p.overlay.EstimateRTT(p.overlay.LocalSite(), site) + site.GetImpairment().GetFollowerDelay()
 		switch {
-		case findHolder(site.Name()) >= 0:
+		case p.findHealthyHolder(holders, site.Name()) != nil:
 			rtt -= minGain / 2
 		case !acceptsReplica(site, group):
 			rtt += avoidanceDistance
@@ -38,20 +49,20 @@ func (p *Placer) ChooseFollowers(group location.Group, count int, holders []*wir
 	}
 	// Beyond these, the order of NearestSites is better than that of coordinates.
 	sites := p.listOtherSites(group)
-	if len(holders) == 0 {
-		// A move can wait until a node has restarted, but a creation cannot.
-		sites = p.removeStoppingSites(group.Key, sites)
-	}
 	slices.SortStableFunc(sites[:min(len(sites), localCandidateCount)], func(a, b *overlay.Site) int {
 		return cmp.Compare(getDistance(a), getDistance(b))
 	})
-	chosen := p.ChooseNodes(group, sites, []*wire.Node{p.env.Self}, count+1)[1:]
-	for index, node := range chosen {
-		if holder := findHolder(node.Site); holder >= 0 && holders[holder].FailureDomain == node.FailureDomain {
-			chosen[index] = holders[holder]
+	return sites
+}
+
+// findHealthyHolder returns the one of holders at site that is available and has a fast disk, or nil.
+func (p *Placer) findHealthyHolder(holders []*wire.Node, site string) *wire.Node {
+	for _, node := range holders {
+		if node.Site == site && p.links.GetPeer(node).IsAvailable() && p.getImpairment(node).SyncDelay == 0 {
+			return node
 		}
 	}
-	return chosen
+	return nil
 }
 
 // reviewFollowers returns the other voters to the nearest sites, once edits have paid for that.

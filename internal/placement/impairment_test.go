@@ -112,6 +112,20 @@ func TestSlowFollowerIsReplaced(t *testing.T) {
 	}
 }
 
+func TestRepairAvoidsASiteWithASlowUplink(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	c.allowsErrors = true
+	c.openSession(west, true)
+	c.setSlowLinks(west+3, 0, true)
+	for site := middle; site < east; site++ {
+		c.extraRTTs[[2]int{west, site}] = -70 * time.Millisecond
+	}
+	c.RunFor(30 * time.Second)
+	c.Nodes()[west+2].Crash()
+	c.RunFor(20 * time.Second)
+	require.ElementsMatch(t, []string{getSiteName(west), getSiteName(west + 1), getSiteName(middle)}, c.listReplicaSites())
+}
+
 func TestDisksThatAreAllSlowMoveNothing(t *testing.T) {
 	c := startCluster(t, placement.Config{})
 	editor, replicaSites := c.openSession(west, true), c.listReplicaSites()

@@ -115,5 +115,5 @@ formats, whose synthetic stores have even IDs. The rule is now "even, and in the
 - **Home shards are uneven.** A shard's voters are the next five sites on the ring, all shards of a site fall into one node's range, and the voter nearest to a quorum is the owner. By the map's distances, Geneva then owns 31 of
   the 1,024, Thessaloniki 24 and Bishkek 22, where an even share is 1.6 for each node. Creations are thus limited to about 33 times what one node registers, whatever the number of nodes. Rotating the owner trades that against
   the latency of every creation: among the voters within 20 ms of the best, the maximum is 26 for 4 ms more; within 50 ms, 20 for 12 ms; among all, 9 for 39 ms. None is built. A busy owner now [hands shards over](home-shard-owners.md), which needs neither trade.
-- **Followers are uneven.** The two nearest failure domains get the replicas, so Monterrey has 1% of the users and 8% of the replicas. An ack waits only for the nearest, so the third replica could go to a less loaded site; that is not built either.
+- **Followers are uneven.** The two nearest failure domains get the replicas, so Monterrey has 1% of the users and 8% of the replicas. An ack waits only for the nearest, so the third replica could go to a less loaded site. [That gains little](home-shard-owners.md#uneven-followers-of-documents).
 - **Loading is most of a run's cost.** This run took 320 core-hours, of which the load took 185.

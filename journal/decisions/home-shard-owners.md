@@ -36,3 +36,18 @@ The return waits while the shard's log grows at least half as fast as in its bes
 ## What stands in the way
 
 A site's shards are all on one of its nodes, and a node is a voter for five consecutive arcs of the ring. The busiest five voters therefore still bound the fleet's creations.
+
+## Uneven followers of documents
+
+An ack waits only for the nearest follower, so the third replica could go to any site that is a little farther. This calculation has the workday's 303 sites and their shares of users, with each document at its users' site.
+
+| choice of the third replica | busiest sites, in % of the documents | mean RTT added to it |
+|---|---|---|
+| The nearest site in a third failure domain, as now | Monterrey 8.0, Guadalajara 6.9, Mexico City 5.9 | |
+| By hash, among those at most 5 ms farther | Monterrey 8.2, Guadalajara 7.1, Mexico City 5.6 | 1.7 ms |
+| By hash, within 10 ms | Guadalajara 7.2, Mexico City 5.3, Izmir 4.9 | 4.2 ms |
+| The least loaded within 10 ms | Guadalajara 6.9, Mexico City 5.0, Izmir 4.5 | 4.4 ms |
+| The least loaded within 20 ms | The same | 7.2 ms |
+
+Guadalajara is the nearest follower of Mexico City, so the maximum falls by 14% at most. Every ack would wait 4 ms longer while its nearest follower is down, and an owner would share its frames and its batches of repairs
+among more peers. It is not built. More nodes at such sites do more.

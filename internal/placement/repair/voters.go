@@ -80,9 +80,8 @@ func (r *Repairer) addAbsentVoters(replica replication.View, voters []*wire.Node
 // listCandidateSites returns the sites for new voters, the best first. A document's replica stays at its
 // site if another node there can take it. Next come its home sites, and the sites that have retained a copy.
 func (r *Repairer) listCandidateSites(replica replication.View) (sites []*overlay.Site) {
-	nearby := r.Placer.ListNearbySites(replica.Group())
 	if location.IsShardKey(replica.Key()) {
-		return slices.Concat(nearby[:1], r.Overlay.RingNeighbours(), nearby[1:])
+		return slices.Concat([]*overlay.Site{r.Overlay.LocalSite()}, r.Overlay.RingNeighbours(), r.Overlay.NearestSites())
 	}
 	var names []string
 	for _, member := range location.RankMembers(replica.Record()) {
@@ -97,7 +96,7 @@ func (r *Repairer) listCandidateSites(replica replication.View) (sites []*overla
 			sites = append(sites, site)
 		}
 	}
-	return append(sites, nearby...)
+	return append(sites, r.Placer.RankFollowerSites(replica.Group(), nil)...)
 }
 
 // selectOwner swaps the first preferred node, if there is one, with the first of voters.
