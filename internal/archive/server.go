@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"errors"
+
 	"github.com/bivane/fabric/internal/archive/history"
 	"github.com/bivane/fabric/internal/archive/object"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -89,6 +91,12 @@ func writeObject(store host.ObjectStore, clusterID uint64, call *wire.ArchiveCal
 			return wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "%v", err), 0
 		}
 		key, data = object.FormatDocumentPrefix(clusterID, call.DocumentId)+object.FormatName(name), object.Encode(call.Object)
+		// A repeated upload has the same content. That of a stolen node must change neither the object nor its time.
+		if _, err := store.GetObjects([]string{key}); err == nil {
+			return &wire.Response{}, 0
+		} else if !errors.Is(err, host.ErrNoObject) {
+			return wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the archive cannot be read: %v", err), 0
+		}
 	}
 	if err := store.PutObject(key, data); err != nil {
 		return wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the archive cannot be written: %v", err), 0

@@ -60,10 +60,10 @@ func (c *docCall) getAtSeq() *uint64 {
 	return nil
 }
 
-func parseTimeFlag(text string) (time.Time, error) {
+func parseTimeFlag(name, text string) (time.Time, error) {
 	parsed, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return parsed, fmt.Errorf("--at-time is %q; it must be an RFC 3339 time, such as 2027-01-31T14:30:00Z", text)
+		return parsed, fmt.Errorf("--%s is %q; it must be an RFC 3339 time, such as 2027-01-31T14:30:00Z", name, text)
 	}
 	return parsed, nil
 }

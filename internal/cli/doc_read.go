@@ -102,7 +102,7 @@ func (f *readFlags) readDocument(c *docCall) error {
 	all, options := pageJSON{Edits: []editJSON{}}, client.ReadOptions{AtSeq: c.getAtSeq()}
 	if f.atTime != "" {
 		var err error
-		if options.AtTime, err = parseTimeFlag(f.atTime); err != nil {
+		if options.AtTime, err = parseTimeFlag("at-time", f.atTime); err != nil {
 			return err
 		}
 	}

@@ -17,14 +17,15 @@ import (
 const archiveConcurrency = 2048
 
 // archiveFlags are the flags of a restore from the archive.
-type archiveFlags struct{ url, atTime, clusterID string }
+type archiveFlags struct{ url, atTime, storedBefore, clusterID string }
 
 func addArchiveFlags(command *cobra.Command) *archiveFlags {
 	flags := &archiveFlags{}
 	command.Flags().StringVar(&flags.url, "archive-url", "", "restore from this archive, s3://BUCKET/PREFIX or file:///PATH, in place of a FILE")
 	command.Flags().StringVar(&flags.atTime, "at-time", "", "with --archive-url: restore the state at this RFC 3339 time (default: the latest)")
+	command.Flags().StringVar(&flags.storedBefore, "stored-before", "", "with --archive-url: ignore the objects that the bucket has received since this RFC 3339 time")
 	command.Flags().StringVar(&flags.clusterID, "cluster-id", "", "with --archive-url: the cluster to read, if the archive has several")
-	refuseEmptyFlags(command.Flags(), "archive-url", "at-time", "cluster-id")
+	refuseEmptyFlags(command.Flags(), "archive-url", "at-time", "stored-before", "cluster-id")
 	return flags
 }
 
@@ -32,8 +33,8 @@ func (f *archiveFlags) checkArguments(_ *cobra.Command, arguments []string) erro
 	switch {
 	case len(arguments) > 1 || (len(arguments) == 1) == (f.url != ""):
 		return errors.New("pass either one FILE or --archive-url")
-	case f.url == "" && f.atTime+f.clusterID != "":
-		return errors.New("--at-time and --cluster-id need --archive-url")
+	case f.url == "" && f.atTime+f.storedBefore+f.clusterID != "":
+		return errors.New("--at-time, --stored-before and --cluster-id need --archive-url")
 	default:
 		return nil
 	}
@@ -42,7 +43,7 @@ func (f *archiveFlags) checkArguments(_ *cobra.Command, arguments []string) erro
 func (f *archiveFlags) openSource(command *cobra.Command) (source backup.ArchiveSource, err error) {
 	source.TimeMs = history.Latest
 	if f.atTime != "" {
-		parsed, err := parseTimeFlag(f.atTime)
+		parsed, err := parseTimeFlag("at-time", f.atTime)
 		if err != nil {
 			return source, err
 		}
@@ -55,6 +56,13 @@ func (f *archiveFlags) openSource(command *cobra.Command) (source backup.Archive
 	}
 	if source.Store, err = objectstore.Open(command.Context(), f.url); err != nil {
 		return source, fmt.Errorf("--archive-url: %w", err)
+	}
+	if f.storedBefore != "" {
+		limit, err := parseTimeFlag("stored-before", f.storedBefore)
+		if err != nil {
+			return source, err
+		}
+		source.Store = history.HideLaterObjects(source.Store, limit)
 	}
 	return source, nil
 }

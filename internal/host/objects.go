@@ -1,6 +1,9 @@
 package host
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // ErrNoObject is wrapped by the error for a key that an ObjectStore lacks.
 var ErrNoObject = errors.New("no such object")
@@ -12,8 +15,9 @@ type ObjectStore interface {
 	PutObject(key string, data []byte) error
 	// GetObjects reads several objects at once.
 	GetObjects(keys []string) ([][]byte, error)
-	// ScanKeys visits, in order, the keys that have prefix and follow afterKey, until visit returns false.
-	ScanKeys(prefix, afterKey string, visit func(key string) bool) error
+	// ScanKeys visits, in order, the keys that have prefix and follow afterKey, until visit returns false. storedAt is the time
+	// of the object's last write, by the store's clock.
+	ScanKeys(prefix, afterKey string, visit func(key string, storedAt time.Time) bool) error
 	// DeleteObjects ignores the keys that have no object.
 	DeleteObjects(keys []string) error
 }

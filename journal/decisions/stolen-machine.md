@@ -60,10 +60,30 @@ With the final rules, 750 seeds of the simulator had no refused or ignored entry
 A removal already refuses a name, but cannot be undone, and three mistaken ones can destroy a quorum. A list of keys misses the machine's earlier certificates, and a cutoff time misses one from an issuer that does not
 backdate. So a revocation covers the name, except for one certificate and those issued after it. The link checks it, and not TLS, so that the simulator covers it and the node learns why it is refused.
 
+## The remedy was open to the thief
+
+The archive is the remedy for damaged documents, but any node uploads to it, and an object's name has the times by which it expires. `TestForgedUploadsSpareWhatTheArchiveHadBefore` showed that an upload could replace an object, that
+a backdated base or tombstone had the next sweep delete everything before it, and that a restore to a time before the theft would take the forged objects.
+
+| option | verdict |
+|---|---|
+| Accept uploads only from a document's members | A read of the home shard for each of 2,000 objects a second, and the thief can move a document to itself |
+| Ask operators to turn on the bucket's versioning | Complete, but not a default, and a directory has none. It remains the remedy for a stolen archiver |
+| A hash of the content in each name | Nothing is replaced, but uploading the same bytes again renews an object's time |
+| `If-None-Match` on each write | Costs nothing, but some compatible servers refuse it and others ignore it |
+| **Read before each write, and expire by the bucket's own times** | Chosen. It adds one request that finds nothing to each upload. `restore --stored-before` uses the same times |
+
+## Shard commands and relayed transfers
+
+A home shard takes a stop only from its node, and a live record only from one of its members. Forwarding loses the sender, so the first receiver checks, and a node takes a forwarded command only from a member of the shard.
+A former member's forward gets a redirect, which costs a round trip once after the shard has moved. A replica takes a relayed state only from a node that it knows as a member.
+
+Requiring a member of the *registered* record was rejected. It would hold by I9, but costs a read for each update of a repair, and protects nothing while the next section stands.
+
 ## Still open
 
 - A replica ignores a message in the name of a member that it knows to be elsewhere, but must follow a leader that is newer than its configuration, so a thief can claim to be one.
-- Records, removals of replicas and shard updates are relayed by any node, and are not signed. That would add 166 µs to each creation and move at every receiver, and would not stop a thief from deleting the document as a gateway.
+- Records and removals of replicas are relayed by any node, and are not signed. That would add 166 µs to each creation and move at every receiver, and would not stop a thief from deleting the document as a gateway.
 
 ## A test that passed by its seed
 

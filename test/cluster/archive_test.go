@@ -122,6 +122,9 @@ func TestHistoryOverHTTPAndInAShell(t *testing.T) {
 	requireSuccess(t, "", "restore", "--admin-url", nodes["paris"].AdminURL, "--archive-url", "file://"+filepath.Join(directory, "world", "archive"),
 		"--document=notes", "--at-time", beforeDeletion, "--add-prefix=undone-")
 	require.Equal(t, "erased", readText(t, clientURL+"/v1/docs/undone-notes"))
+	requireSuccess(t, "", "restore", "--admin-url", nodes["paris"].AdminURL, "--archive-url", "file://"+filepath.Join(directory, "world", "archive"),
+		"--document=notes", "--stored-before", beforeDeletion, "--add-prefix=earlier-")
+	require.Equal(t, "erased", readText(t, clientURL+"/v1/docs/earlier-notes"))
 }
 
 func TestLargeCopyHasEveryEdit(t *testing.T) {

@@ -6,8 +6,21 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
+// selectStoredBy returns the objects that the store had at cutoffMs. Only these may cause a deletion, because a stolen node
+// can upload a base or a tombstone with any time in its name.
+func (l *Listing) selectStoredBy(cutoffMs int64) *Listing {
+	earlier := &Listing{}
+	for index, name := range l.names {
+		if l.storedAtMs[index] <= cutoffMs {
+			earlier.names = append(earlier.names, name)
+		}
+	}
+	return earlier
+}
+
 // ListExpired returns the objects that no state of the document from cutoffMs on needs.
 func (l *Listing) ListExpired(cutoffMs int64) []*wire.ObjectName {
+	l = l.selectStoredBy(cutoffMs)
 	// kept has the histories that are needed, and for each the base from which it is, or nil.
 	kept, chains := map[uint64]*wire.ObjectName{}, map[uint64]chain{}
 	var minGeneration uint64
@@ -37,7 +50,7 @@ func (l *Listing) ListExpired(cutoffMs int64) []*wire.ObjectName {
 // ListErasable returns every object but the first tombstone, if the document was deleted by cutoffMs.
 func (l *Listing) ListErasable(cutoffMs int64) []*wire.ObjectName {
 	tombstone := l.findTombstone()
-	if tombstone == nil || tombstone.TimeMs > cutoffMs {
+	if tombstone == nil || tombstone.TimeMs > cutoffMs || !slices.Contains(l.selectStoredBy(cutoffMs).names, tombstone) {
 		return nil
 	}
 	return l.selectNames(func(name *wire.ObjectName) bool { return name != tombstone })

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/archive/object"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -19,13 +20,15 @@ type Listing struct {
 	ClusterID  uint64
 	DocumentID string
 	names      []*wire.ObjectName
+	// storedAtMs has, for each of names, the time at which the store received the object.
+	storedAtMs []int64
 }
 
 // ListDocument returns a listing without names if the archive lacks the document.
 func ListDocument(store host.ObjectStore, clusterID uint64, documentID string) (*Listing, error) {
 	listing := &Listing{store: store, ClusterID: clusterID, DocumentID: documentID}
 	return listing, ScanDocuments(store, listing.GetPrefix(), "", func(found *Listing) bool {
-		listing.names = found.names
+		listing.names, listing.storedAtMs = found.names, found.storedAtMs
 		return true
 	})
 }
@@ -33,7 +36,7 @@ func ListDocument(store host.ObjectStore, clusterID uint64, documentID string) (
 // ScanDocuments visits the documents whose keys have prefix and follow afterKey, in the order of their keys, until visit returns false.
 func ScanDocuments(store host.ObjectStore, prefix, afterKey string, visit func(*Listing) bool) error {
 	var current *Listing
-	err := store.ScanKeys(prefix, afterKey, func(key string) bool {
+	err := store.ScanKeys(prefix, afterKey, func(key string, storedAt time.Time) bool {
 		documentID, name := object.ParseKey(key)
 		if name == nil {
 			return true
@@ -46,7 +49,7 @@ func ScanDocuments(store host.ObjectStore, prefix, afterKey string, visit func(*
 		if current == nil {
 			current = &Listing{store: store, ClusterID: object.ParseClusterID(key), DocumentID: documentID}
 		}
-		current.names = append(current.names, name)
+		current.names, current.storedAtMs = append(current.names, name), append(current.storedAtMs, storedAt.UnixMilli())
 		return true
 	})
 	if err == nil && current != nil {
@@ -59,7 +62,7 @@ func ScanDocuments(store host.ObjectStore, prefix, afterKey string, visit func(*
 func ListClusters(store host.ObjectStore) (clusterIDs []uint64, err error) {
 	for afterKey, hasMore := "", true; hasMore && err == nil; {
 		hasMore = false
-		err = store.ScanKeys("", afterKey, func(key string) bool {
+		err = store.ScanKeys("", afterKey, func(key string, _ time.Time) bool {
 			_, name := object.ParseKey(key)
 			if clusterID := object.ParseClusterID(key); name != nil && !slices.Contains(clusterIDs, clusterID) {
 				clusterIDs, afterKey, hasMore = append(clusterIDs, clusterID), SkipPrefix(object.FormatClusterPrefix(clusterID)), true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -48,6 +49,8 @@ func (m *Migrator) HandleChunk(from *link.Peer, message *wire.Message) {
 		}
 	case chunk.Relay != nil:
 		m.relayChunk(from, message)
+	case chunk.Source != nil && m.isUnknownRelay(from, message.Key, chunk.Header):
+		from.Reply(message, newChunkAck(nil, errors.New("the node that relays the transfer is not a member of the replica's group")))
 	default:
 		owner, call := from, &wire.Message{CallId: message.CallId}
 		if chunk.Source != nil {
@@ -55,6 +58,16 @@ func (m *Migrator) HandleChunk(from *link.Peer, message *wire.Message) {
 		}
 		m.receiveChunk(owner, message.Key, chunk, func(ack *wire.ChunkAck, err error) { from.Reply(call, newChunkAck(ack, err)) })
 	}
+}
+
+// isUnknownRelay reports whether from, which speaks for the owner, would replace the state of a replica that does not know it.
+// The owner then sends the state itself.
+func (m *Migrator) isUnknownRelay(from *link.Peer, key string, header *wire.TransferHeader) bool {
+	if header == nil {
+		return false
+	}
+	state := m.engine.Catalog().FindState(key)
+	return state != nil && state.ReplicaId == header.ReplicaId && !location.HasMemberOn(state.Record.Configuration, from.Node().Name)
 }
 
 func newKeepalive(transferID uint64, relayed *wire.Relay) *wire.Message {

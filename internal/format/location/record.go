@@ -230,6 +230,11 @@ func RankMembers(record *wire.Record) []*wire.Member {
 	return ranked
 }
 
+// HasMemberOn reports whether configuration, which may be nil, has a member on the node with nodeName.
+func HasMemberOn(configuration *wire.Configuration, nodeName string) bool {
+	return slices.ContainsFunc(configuration.GetMembers(), func(member *wire.Member) bool { return member.Node.GetName() == nodeName })
+}
+
 // IsCopyHolder reports whether configuration, which may be nil, asks the named node to keep the entries of a removed replica.
 func IsCopyHolder(configuration *wire.Configuration, nodeName string) bool {
 	return slices.ContainsFunc(configuration.GetCopyHolders(), func(holder *wire.Node) bool { return holder.Name == nodeName })

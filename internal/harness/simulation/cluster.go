@@ -82,7 +82,7 @@ func newCluster(config clusterConfig) *cluster {
 		ListLabels: c.listLabels,
 	})
 	c.config, c.monitor = config, invariant.NewMonitor(c.reportViolation)
-	if c.labelledObjects = world.NewObjectStore(^config.world.Seed); config.hasArchive {
+	if c.labelledObjects = c.NewObjectStore(^config.world.Seed); config.hasArchive {
 		c.Objects.Faults, c.labelledObjects.Faults = objectFaults, objectFaults
 	}
 	c.OnSend, c.OnReceive, c.OnDuplicate = c.handleSend, c.handleReceive, c.handleDuplicate

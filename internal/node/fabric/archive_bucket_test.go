@@ -29,7 +29,7 @@ func (c *cluster) requireRestorable(store *world.ObjectStore, expected ...string
 func TestNewBucketGetsEveryDocumentOnceAllArchiversHaveIt(t *testing.T) {
 	c := newClusterWithArchivedDocument(t)
 	former := c.Objects
-	c.Objects = world.NewObjectStore(2)
+	c.Objects = c.NewObjectStore(2)
 	c.restartNodes(c.getSiteNodes(archiverSiteIndexes[0]))
 	c.RunFor(time.Minute)
 	// A bucket that only some archivers have would split the archive.
@@ -59,7 +59,7 @@ func TestCopiedBucketIsNotRefilled(t *testing.T) {
 	keys := c.Objects.ListKeys()
 	objects, err := c.Objects.GetObjects(keys)
 	require.NoError(t, err)
-	c.Objects = world.NewObjectStore(2)
+	c.Objects = c.NewObjectStore(2)
 	for index, key := range keys {
 		require.NoError(t, c.Objects.PutObject(key, objects[index]))
 	}

@@ -14,9 +14,15 @@ func (w wiring) HandleMessage(from *link.Peer, message *wire.Message) {
 	case *wire.Message_Raft:
 		w.engine.HandleRaftMessage(from, message.Key, body.Raft)
 	case *wire.Message_Request:
-		w.router.HandleRequest(from, message)
+		if refusal := w.checkShardSender(from, message.Key, body.Request); refusal != nil {
+			from.Reply(message, wire.NewResponseMessage(refusal))
+		} else {
+			w.router.HandleRequest(from, message)
+		}
 	case *wire.Message_EarlyRead:
-		w.router.HandleEarlyRead(message.Key, body.EarlyRead)
+		if body.EarlyRead.Request.GetShardCommand() == nil { // Its origin is not authenticated.
+			w.router.HandleEarlyRead(message.Key, body.EarlyRead)
+		}
 	case *wire.Message_Response:
 		w.router.HandleEarlyResponse(from, message.Key, body.Response)
 	case *wire.Message_Delivery:

@@ -251,7 +251,7 @@ func TestResidentDocumentUsesOnlyTheArchiveOfItsLabel(t *testing.T) {
 	c.RunFor(time.Minute)
 
 	// The closed document is added once its label has an archive.
-	inside := world.NewObjectStore(2)
+	inside := c.NewObjectStore(2)
 	c.archiveConfig.ResidencyStores = map[string]host.ObjectStore{insideLabel: inside}
 	c.restartNodes(c.getSiteNodes(7))
 	c.RunFor(time.Minute)

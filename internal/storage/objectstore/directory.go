@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bivane/fabric/internal/host"
 )
@@ -81,7 +82,7 @@ func (d directory) GetObjects(keys []string) ([][]byte, error) {
 }
 
 // ScanKeys implements host.ObjectStore.
-func (d directory) ScanKeys(prefix, afterKey string, visit func(key string) bool) error {
+func (d directory) ScanKeys(prefix, afterKey string, visit func(key string, storedAt time.Time) bool) error {
 	// A missing root is not an empty archive: the path may be wrong, or a volume not mounted.
 	if _, err := os.Stat(string(d)); err != nil {
 		return err
@@ -92,7 +93,7 @@ func (d directory) ScanKeys(prefix, afterKey string, visit func(key string) bool
 }
 
 // scanDirectory takes a parent that is empty or ends with a slash.
-func (d directory) scanDirectory(parent, prefix, afterKey string, visit func(string) bool) (isStopped bool, err error) {
+func (d directory) scanDirectory(parent, prefix, afterKey string, visit func(string, time.Time) bool) (isStopped bool, err error) {
 	entries, err := os.ReadDir(d.getPath(parent))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -112,8 +113,10 @@ func (d directory) scanDirectory(parent, prefix, afterKey string, visit func(str
 	for index := 0; index < len(keys) && !isStopped && err == nil; index++ {
 		if strings.HasSuffix(keys[index], "/") {
 			isStopped, err = d.scanDirectory(keys[index], prefix, afterKey, visit)
-		} else {
-			isStopped = !visit(keys[index])
+		} else if info, statErr := os.Stat(d.getPath(keys[index])); statErr == nil {
+			isStopped = !visit(keys[index], info.ModTime())
+		} else if !errors.Is(statErr, fs.ErrNotExist) {
+			err = statErr
 		}
 	}
 	return isStopped, err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,7 +26,7 @@ func openStore(t *testing.T, url string) host.ObjectStore {
 	return store
 }
 
-func TestSimulatedStore(t *testing.T) { checkContract(t, world.NewObjectStore(1)) }
+func TestSimulatedStore(t *testing.T) { checkContract(t, world.New(world.Config{}).Objects) }
 
 func TestBucket(t *testing.T) { checkContract(t, openStore(t, seaweedfs.Start(t))) }
 
@@ -38,7 +39,10 @@ func TestDirectory(t *testing.T) {
 }
 
 func listKeys(t *testing.T, store host.ObjectStore, prefix, afterKey string) (keys []string) {
-	require.NoError(t, store.ScanKeys(prefix, afterKey, func(key string) bool {
+	require.NoError(t, store.ScanKeys(prefix, afterKey, func(key string, storedAt time.Time) bool {
+		if _, isSimulated := store.(*world.ObjectStore); !isSimulated {
+			require.WithinDuration(t, time.Now(), storedAt, time.Hour)
+		}
 		keys = append(keys, key)
 		return true
 	}))

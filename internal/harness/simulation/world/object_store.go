@@ -32,13 +32,19 @@ type ObjectStore struct {
 	// ReadCount counts the objects that have been read.
 	ReadCount int
 
-	objects btree.Map[string, []byte]
+	objects btree.Map[string, storedObject]
+	world   *World
 	random  *rand.Rand
 }
 
-// NewObjectStore returns an empty store without faults.
-func NewObjectStore(seed uint64) *ObjectStore {
-	return &ObjectStore{random: rand.New(rand.NewPCG(seed, 2))}
+type storedObject struct {
+	data     []byte
+	storedAt time.Time
+}
+
+// NewObjectStore returns an empty store without faults, which has the world's calendar time.
+func (w *World) NewObjectStore(seed uint64) *ObjectStore {
+	return &ObjectStore{world: w, random: rand.New(rand.NewPCG(seed, 2))}
 }
 
 func (s *ObjectStore) drawDelay() time.Duration {
@@ -63,28 +69,31 @@ func (s *ObjectStore) PutObject(key string, data []byte) error {
 	if err := s.drawFault(s.Faults.Lost); err != nil {
 		return err
 	}
-	s.objects.Set(key, data)
+	s.objects.Set(key, storedObject{data, calendarStart.Add(s.world.now)})
 	return s.drawFault(s.Faults.Unconfirmed)
 }
 
 // GetObjects implements host.ObjectStore.
 func (s *ObjectStore) GetObjects(keys []string) (objects [][]byte, err error) {
 	for _, key := range keys {
-		data, found := s.objects.Get(key)
-		if s.ReadCount++; !found {
+		stored, found := s.objects.Get(key)
+		if !found {
 			return nil, fmt.Errorf("%w: %s", host.ErrNoObject, key)
 		}
-		objects = append(objects, data)
+		s.ReadCount++
+		objects = append(objects, stored.data)
 	}
 	return objects, s.drawFault(s.Faults.Lost)
 }
 
 // ScanKeys implements host.ObjectStore.
-func (s *ObjectStore) ScanKeys(prefix, afterKey string, visit func(key string) bool) error {
+func (s *ObjectStore) ScanKeys(prefix, afterKey string, visit func(key string, storedAt time.Time) bool) error {
 	if err := s.drawFault(s.Faults.Lost); err != nil {
 		return err
 	}
-	s.objects.Ascend(max(prefix, afterKey+"\x00"), func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) && visit(key) })
+	s.objects.Ascend(max(prefix, afterKey+"\x00"), func(key string, stored storedObject) bool {
+		return strings.HasPrefix(key, prefix) && visit(key, stored.storedAt)
+	})
 	return nil
 }
 

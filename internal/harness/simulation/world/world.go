@@ -69,10 +69,9 @@ func New(config Config) *World {
 	if config.SyncDuration == 0 {
 		config.SyncDuration = 500 * time.Microsecond
 	}
-	return &World{
-		Objects: NewObjectStore(config.Seed),
-		Random:  rand.New(rand.NewPCG(config.Seed, 1)), config: config, byAddress: map[string]*Node{}, backends: map[string][]*Node{},
-	}
+	w := &World{Random: rand.New(rand.NewPCG(config.Seed, 1)), config: config, byAddress: map[string]*Node{}, backends: map[string][]*Node{}}
+	w.Objects = w.NewObjectStore(config.Seed)
+	return w
 }
 
 func getDefaultRTT(from, to *Node) time.Duration {
