@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,10 +33,15 @@ func Check(ctx context.Context, settings *config.Config) (Description, error) {
 		return Description{}, err
 	}
 	description := Description{Name: secrets.credentials.Node(), Site: secrets.credentials.Site(), ExpiresAt: secrets.credentials.ExpiresAt()}
+	if domain := settings.FailureDomain; domain != strings.TrimSpace(domain) {
+		description.Warnings = append(description.Warnings, fmt.Sprintf("failure_domain is %q, which is another failure domain than %q", domain, strings.TrimSpace(domain)))
+	}
 	// The node may advertise a proxy, which has another certificate.
 	if advertised, _ := url.Parse(settings.ClientAdvertise); settings.HasClientTLS() && advertised != nil {
 		leaf := secrets.httpsCertificate.Load().Leaf
-		if err := leaf.VerifyHostname(advertised.Hostname()); err != nil {
+		if advertised.Scheme != "https" {
+			description.Warnings = append(description.Warnings, fmt.Sprintf("client_advertise is %s, and client_listen serves only HTTPS", advertised))
+		} else if err := leaf.VerifyHostname(advertised.Hostname()); err != nil {
 			description.Warnings = append(description.Warnings, fmt.Sprintf("clients of %s would refuse tls_cert_file: %v", advertised, err))
 		} else if time.Now().After(leaf.NotAfter) {
 			description.Warnings = append(description.Warnings, "tls_cert_file expired on "+leaf.NotAfter.Format(time.DateOnly))

@@ -175,18 +175,23 @@ func TestNodeWhoseClockIsSecondsOffDatesARevocationByItsPeers(t *testing.T) {
 func TestRevocationRequestIsChecked(t *testing.T) {
 	c := startTokenCluster(t, 3)
 	node, admin := c.Nodes()[0], c.signToken("backend", "team/", auth.Admin)
+	longest := strings.Repeat("a", protocol.MaxIDBytes)
 	for body, expected := range map[string]string{
-		`{"subject": "ann", "prefix": "team/sub/"}`:                "ok",
-		`{"subject": "ann", "prefix": ""}`:                         protocol.CodePermissionDenied,
-		`{"subject": "ann", "prefix": "other/"}`:                   protocol.CodePermissionDenied,
-		`{"subject": "ann"}`:                                       protocol.CodeInvalidRequest,
-		`{"subject": "", "prefix": "team/"}`:                       protocol.CodeInvalidRequest,
-		`{"subject": 7, "prefix": "team/"}`:                        protocol.CodeInvalidRequest,
-		`{"subject": "ann", "prefix": "team/", "document": "a"}`:   protocol.CodeInvalidRequest,
-		`{"subject": "ann", "prefix": "team/"} {"subject": "bob"}`: protocol.CodeInvalidRequest,
-		"{\"subject\": \"\xe9\", \"prefix\": \"team/\"}":           protocol.CodeInvalidRequest,
+		`{"subject": "ann", "prefix": "team/sub/"}`:                               "ok",
+		`{"subject": "ann", "prefix": ""}`:                                        protocol.CodePermissionDenied,
+		`{"subject": "ann", "prefix": "other/"}`:                                  protocol.CodePermissionDenied,
+		`{"subject": "ann"}`:                                                      protocol.CodeInvalidRequest,
+		`{"subject": "", "prefix": "team/"}`:                                      protocol.CodeInvalidRequest,
+		`{"subject": "` + longest + `", "prefix": "team/` + longest[5:] + `"}`:    "ok",
+		`{"subject": "` + longest + `a", "prefix": "team/"}`:                      protocol.CodeInvalidRequest,
+		`{"subject": "ann", "prefix": "team/` + longest[4:] + `"}`:                protocol.CodeInvalidRequest,
+		`{"subject": "ann", "prefix": "team/"` + strings.Repeat(" ", 1<<20) + `}`: protocol.CodeInvalidRequest,
+		`{"subject": 7, "prefix": "team/"}`:                                       protocol.CodeInvalidRequest,
+		`{"subject": "ann", "prefix": "team/", "document": "a"}`:                  protocol.CodeInvalidRequest,
+		`{"subject": "ann", "prefix": "team/"} {"subject": "bob"}`:                protocol.CodeInvalidRequest,
+		"{\"subject\": \"\xe9\", \"prefix\": \"team/\"}":                          protocol.CodeInvalidRequest,
 	} {
-		require.Equal(t, expected, c.getCode(node, admin, "POST /v1/revocations", strings.NewReader(body)), body)
+		require.Equal(t, expected, c.getCode(node, admin, "POST /v1/revocations", strings.NewReader(body)), "%.600s", body)
 	}
 	body := strings.NewReader(`{"subject": "ann", "prefix": "team/"}`)
 	require.Equal(t, protocol.CodePermissionDenied, c.getCode(node, c.signToken("bob", "team/", auth.Write), "POST /v1/revocations", body))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,9 +14,11 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/httpapi"
 )
 
 // The tests with real providers are in hocuspocus/test.
@@ -123,4 +126,88 @@ func TestHocuspocusMessagesInAnyOrderLeaveNoRoomOpen(t *testing.T) {
 	clients.Wait()
 	f.waitForRelease()
 	require.NotZero(t, f.service.ReadAll("document-0").GetSeq())
+}
+
+// readHocuspocus returns the next message for which isSelected is true.
+func readHocuspocus(t *testing.T, conn *websocket.Conn, isSelected func(data []byte) bool) []byte {
+	for {
+		_, data, err := conn.Read(t.Context())
+		require.NoError(t, err)
+		if isSelected(data) {
+			return data
+		}
+	}
+}
+
+func readDenial(t *testing.T, conn *websocket.Conn) (address, reason string) {
+	addressBytes, _, denial := yjs.SplitHocuspocusOutput(readHocuspocus(t, conn, func(data []byte) bool {
+		_, _, denial := yjs.SplitHocuspocusOutput(data)
+		return denial != nil
+	}))
+	return string(addressBytes), string(denial)
+}
+
+func openHocuspocus(t *testing.T, conn *websocket.Conn, address string) {
+	require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, encodeHocuspocus(address, yjs.MessageToken, nil)))
+	authenticated := encodeHocuspocus(address, yjs.MessageAuthenticated, []byte("read-write"))
+	readHocuspocus(t, conn, func(data []byte) bool { return bytes.Equal(data, authenticated) })
+}
+
+func TestHocuspocusSocketRefusesOnlyTheDocumentBeyondItsLimit(t *testing.T) {
+	const maxDocumentCount = 10_000
+	conn := startFixture(t, gateway.Config{}).dialHocuspocus()
+	go func() {
+		for index := range maxDocumentCount + 1 {
+			_ = conn.Write(t.Context(), websocket.MessageBinary, encodeHocuspocus(fmt.Sprint(index), yjs.MessageToken, nil)) // The reader fails too.
+		}
+	}()
+	address, reason := readDenial(t, conn)
+	require.Equal(t, fmt.Sprint(maxDocumentCount), address)
+	require.Regexp(t, "^too_many_sessions: .*10000", reason)
+	// A close before the socket's first sync step 2 would make the client reconnect.
+	for _, message := range [][]byte{encodeHocuspocus("0", yjs.MessageSyncStep2, new(yjs.Update).Encode()), encodeHocuspocus("0", yjs.MessageClose, nil)} {
+		require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, message))
+	}
+	openHocuspocus(t, conn, address)
+}
+
+func TestHocuspocusNameBeyondItsLimitIsRefused(t *testing.T) {
+	conn := startFixture(t, gateway.Config{}).dialHocuspocus()
+	longest := strings.Repeat("a", protocol.MaxIDBytes)
+	for _, name := range []string{"", "..", longest + "a", "notes\x00" + longest + longest} {
+		require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, encodeHocuspocus(name, yjs.MessageToken, nil)))
+		address, reason := readDenial(t, conn)
+		require.Equal(t, name, address)
+		require.Regexp(t, "^invalid_document_id: ", reason)
+	}
+	openHocuspocus(t, conn, longest+"\x00session")
+}
+
+func TestOversizedHocuspocusMessageEndsEveryWriterOfItsSocket(t *testing.T) {
+	conn := startFixture(t, gateway.Config{}).dialHocuspocus()
+	openHocuspocus(t, conn, "first")
+	openHocuspocus(t, conn, "second")
+	require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, make([]byte, httpapi.MaxYjsUpdateBytes+1)))
+	var addresses []string
+	for range 2 {
+		address, reason := readDenial(t, conn)
+		require.Equal(t, httpapi.ErrYjsUpdateTooLarge.Error(), reason)
+		addresses = append(addresses, address)
+	}
+	require.ElementsMatch(t, []string{"first", "second"}, addresses)
+	openHocuspocus(t, conn, "third")
+}
+
+func TestOversizedStatelessMessageIsDropped(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	sender, receiver := f.dialHocuspocus(), f.dialHocuspocus()
+	receiver.SetReadLimit(-1)
+	openHocuspocus(t, sender, documentID)
+	openHocuspocus(t, receiver, documentID)
+	largest := bytes.Repeat([]byte("a"), 64<<10)
+	for _, payload := range [][]byte{append(largest, 'a'), largest} {
+		require.NoError(t, sender.Write(t.Context(), websocket.MessageBinary, encodeHocuspocus(documentID, yjs.MessageStateless, payload)))
+	}
+	received := readHocuspocus(t, receiver, func(data []byte) bool { return len(data) > len(largest) })
+	require.True(t, bytes.Equal(encodeHocuspocus(documentID, yjs.MessageStateless, largest), received))
 }

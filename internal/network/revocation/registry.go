@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/network/clusterstate"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/network/overlay"
+	"github.com/bivane/fabric/internal/security/auth"
 )
 
 const (
@@ -138,7 +139,7 @@ func (r *Registry) Revoke(request *wire.Revoke, prefix string, tenant uint32, do
 		r.env.Clock.Schedule(0, func() { done(refusal) })
 		return
 	}
-	r.env.Logger.Info("administrative action", "action", "revoke-tokens", "subject", request.Requester, "target", request.Subject, "prefix", prefix)
+	auth.LogAction(r.env.Logger, "revoke-tokens", request.Requester, request.Subject, "prefix", prefix)
 	r.table.MergeEntries(entry)
 	answerAt := time.Unix(int64(entry.Version), 0).Add(answerDelay)
 	r.table.RunWhenDurable(func() {

@@ -134,6 +134,19 @@ func TestOneTenantCannotFillTheTable(t *testing.T) {
 	require.Nil(t, c.revokeSubject(c.Nodes()[5], "ann", 2))
 }
 
+func TestManyTenantsShareTheLimitOfTheTable(t *testing.T) {
+	c := startCluster(t, 3)
+	node, results := c.Nodes()[0], map[wire.ErrorCode]int{}
+	node.Do(func() {
+		for tenant := range uint32(revocation.MaxCount + 10) {
+			request := &wire.Revoke{Subject: "ann"}
+			testbed.GetFabric(node).Revocations().Revoke(request, fmt.Sprint(tenant, "/"), tenant, func(failure *wire.Error) { results[failure.GetCode()]++ })
+		}
+	})
+	require.True(t, c.RunUntil(10*time.Second, c.haveAll(c.Nodes(), revocation.MaxCount)))
+	require.Equal(t, 10, results[wire.ErrorCode_ERROR_CODE_TOO_MANY_REVOCATIONS])
+}
+
 func TestMalformedOrFutureRevocationIsNotStored(t *testing.T) {
 	c := startCluster(t, 5)
 	node := c.Nodes()[0]

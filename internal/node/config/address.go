@@ -28,6 +28,16 @@ func checkListenAddress(address string) error {
 	return nil
 }
 
+// checkDistinctPorts leaves a malformed address to checkListenAddress.
+func checkDistinctPorts(first, second string) error {
+	firstHost, firstPort, _ := net.SplitHostPort(first)
+	secondHost, secondPort, _ := net.SplitHostPort(second)
+	if firstPort == secondPort && firstPort != "" && firstPort != "0" && (firstHost == secondHost || isWildcard(firstHost) || isWildcard(secondHost)) {
+		return fmt.Errorf("%q and %q are the same port", first, second)
+	}
+	return nil
+}
+
 func checkDialAddress(address string) error {
 	if err := checkListenAddress(address); err != nil || !isWildcard(getHost(address)) {
 		return err

@@ -85,6 +85,7 @@ func TestErrorsNameKeyAndCause(t *testing.T) {
 		`client_advertise = "a:7400"`:   `client_advertise: expected a URL`,
 		`tls_cert_file = "a.crt"`:       `tls_cert_file, tls_key_file: set both`,
 		`placement = "central"`:         `central_site: a value is required`,
+		`peer_listen = ":7402"`:         `peer_listen, admin_listen: ":7402" and "127.0.0.1:7402" are the same port`,
 		`log_level = debug`:             `line 5, column 13`,
 		`data_dir = "other"`:            `data_dir is already defined`,
 	} {

@@ -33,6 +33,8 @@ func (c *Config) OpenResidencyStores(ctx context.Context) (map[string]host.Objec
 			return nil, fmt.Errorf("%.64q is not in labels; each value must be LABEL=URL, with a label of this node", label)
 		} else if stores[label] != nil {
 			return nil, fmt.Errorf("the label %q has two URLs", label)
+		} else if c.ArchiveURL != "" && strings.TrimSuffix(storeURL, "/") == strings.TrimSuffix(c.ArchiveURL, "/") {
+			return nil, fmt.Errorf("the URL for %q is archive_url, whose archivers need not have that label", label)
 		}
 		store, err := objectstore.Open(ctx, storeURL)
 		if err != nil {

@@ -38,6 +38,9 @@ func (c *Config) validateKeys() (err error) {
 	check("peer_listen", checkListenAddress(c.PeerListen))
 	check("client_listen", c.checkHTTPListenAddress(c.ClientListen, c.ClientAdvertise))
 	check("admin_listen", c.checkHTTPListenAddress(c.AdminListen, c.AdminAdvertise))
+	check("client_listen, peer_listen", checkDistinctPorts(c.ClientListen, c.PeerListen))
+	check("client_listen, admin_listen", checkDistinctPorts(c.ClientListen, c.AdminListen))
+	check("peer_listen, admin_listen", checkDistinctPorts(c.PeerListen, c.AdminListen))
 	if c.PeerAdvertise != "" {
 		check("peer_advertise", checkDialAddress(c.PeerAdvertise))
 	}

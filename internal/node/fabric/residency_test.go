@@ -181,6 +181,42 @@ func TestDrainKeepsTheResidency(t *testing.T) {
 	c.requireResident(3)
 }
 
+// relabelNodes restarts nodes with labels.
+func (c *cluster) relabelNodes(nodes []*world.Node, labels ...string) {
+	for _, node := range nodes {
+		node.Labels = labels
+	}
+	c.restartNodes(nodes)
+	c.RunFor(10 * time.Second)
+}
+
+func TestDocumentFollowsALabelFromOneSiteToAnother(t *testing.T) {
+	c := newLabelledCluster(t, cluster{labelledSiteIndexes: []int{4, 5, 6}})
+	require.Nil(t, c.submitWithResidency(4, insideResidency, newAppend(1, residentText)))
+	c.relabelNodes(c.getSiteNodes(0), insideLabel)
+	former := c.getSiteNodes(4)
+	for _, node := range former {
+		setLocalDraining(node, true)
+	}
+	c.RunFor(time.Minute)
+	c.relabelNodes(former)
+	for _, node := range former {
+		require.Empty(t, getFabric(node).Engine().Catalog().GetMissingLabel())
+		setLocalDraining(node, false)
+	}
+
+	// An editor at the former site would otherwise bring the document back.
+	c.openSession(4, service.OpenOptions{Editor: true})
+	for clientSeq := uint64(2); clientSeq < 30; clientSeq++ {
+		c.appendEdits(4, clientSeq, residentText)
+		c.RunFor(2 * time.Second)
+	}
+	require.ElementsMatch(t, []string{"site0", "site5", "site6"}, c.listVoterSites())
+	request := &wire.Request{Residency: insideResidency, Operation: &wire.Request_Append{Append: newAppend(1, residentText)}}
+	require.Nil(t, c.Submit(former[0], "created later", request).Error)
+	c.requireResident(3)
+}
+
 // The owner's descriptors still list the label, because the nodes drop what they would announce.
 func TestNodeThatHasLostItsLabelRefusesAReservation(t *testing.T) {
 	c := newLabelledCluster(t, cluster{labelledSiteIndexes: []int{0, 4, 5, 6}})

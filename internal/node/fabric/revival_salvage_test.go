@@ -91,6 +91,21 @@ func TestSalvageKeepsSnapshotsLargeEditsAndClientWindows(t *testing.T) {
 	require.EqualValues(t, 2, c.appendEdits(siteIndex, 2, "b")[0].FirstSeq, "a retry gets its original ack")
 }
 
+func TestSalvageKeepsTheResidency(t *testing.T) {
+	c := startClusterForShardLoss(t)
+	siteIndex := c.listAreasWithoutShard()[0]
+	labelled := slices.Concat(c.getSiteNodes(siteIndex), c.getSiteNodes(siteIndex+1), c.getSiteNodes(siteIndex+2))
+	c.relabelNodes(labelled, insideLabel)
+	c.reviveShardWithout(func() []*world.Node {
+		require.Nil(t, c.submitWithResidency(siteIndex, insideResidency, newAppend(1, residentText)))
+		return c.listHolders()
+	}).mountDisks(3)
+	c.salvageAndRestore()
+	require.Equal(t, insideLabel, c.locateRecord(siteIndex).Configuration.Residency)
+	require.Equal(t, []string{residentText}, c.readEdits(siteIndex, 0))
+	c.requireResident(3)
+}
+
 func TestSalvageReadsTheMostRecentLogToItsEnd(t *testing.T) {
 	c := startClusterForShardLoss(t)
 	siteIndex, rollBack := c.listAreasWithoutShard()[0], c.prepareShardRollback()

@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"log/slog"
+	"time"
 )
 
 type grantKey struct{}
@@ -21,8 +22,11 @@ func GetSubject(ctx context.Context) string {
 }
 
 // LogAction writes the audit line of an action that needs the permission Admin. subject is that of the caller's token.
+// It ignores the logger's level, because an operator who raises log_level does not mean to end the audit log.
 func LogAction(logger *slog.Logger, action, subject, target string, attributes ...any) {
-	logger.Info("administrative action", append([]any{"action", action, "subject", subject, "target", target}, attributes...)...)
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, "administrative action", 0)
+	record.Add(append([]any{"action", action, "subject", subject, "target", target}, attributes...)...)
+	_ = logger.Handler().Handle(context.Background(), record) // The node counts the lines that it drops.
 }
 
 // LogAction is the function LogAction for a request on the client port. A nil Verifier, which knows no subjects, logs nothing.
