@@ -44,12 +44,14 @@ func (c comparisons) includesReplica(key string, peer *link.Peer) bool {
 type absence struct {
 	startedAt      time.Duration
 	hasMissedQuery bool
+	// wasShared is set if the peer shared a group with this node at startedAt.
+	wasShared bool
 }
 
 // getAbsence returns the running absence of peer, which it starts if there is none.
 func (r *Recovery) getAbsence(peer *link.Peer) *absence {
 	if r.absences[peer] == nil {
-		r.absences[peer] = &absence{startedAt: r.env.Clock.Now()}
+		r.absences[peer] = &absence{startedAt: r.env.Clock.Now(), wasShared: r.engine.Catalog().CountShared(peer) > 0}
 	}
 	return r.absences[peer]
 }
@@ -107,8 +109,11 @@ func (r *Recovery) HandleHealthChange(peer *link.Peer) {
 	if ended.hasMissedQuery || r.env.Clock.Now()-ended.startedAt >= longAbsence {
 		r.scheduleComparison(peer)
 	}
-	// The peer may not have noticed its absence, during which it was sent nothing.
-	peer.Send(&wire.Message{Body: &wire.Message_ComparisonRequest{ComparisonRequest: &wire.ComparisonRequest{}}})
+	// The peer may not have noticed its absence, during which it was sent nothing. One that returns without a connection has
+	// restarted, and its recovery finds every earlier removal. A request would cost it a handshake with each node that suspected it (I10).
+	if peer.IsConnected() || ended.wasShared {
+		peer.Send(&wire.Message{Body: &wire.Message_ComparisonRequest{ComparisonRequest: &wire.ComparisonRequest{}}})
+	}
 	if r.engine.Catalog().CountShared(peer) > 0 {
 		r.retryRecoveries()
 	}

@@ -36,12 +36,16 @@ func (c *Cluster) getEmulationFile(site string) string {
 	return c.getPath("emulation", "sites", site+".json")
 }
 
+func (c *Cluster) countNodeProcessors() int {
+	return cmp.Or(c.config.Processors, min(max(runtime.GOMAXPROCS(0)/max(len(c.listLocalNodes()), 1), 1), maxNodeProcessors))
+}
+
 func (c *Cluster) writeNodeFiles() error {
 	localNodes := c.listLocalNodes()
 	world := emulation.Config{
 		Jitter: c.config.Jitter, NodeMbit: c.config.NodeMbit, TCP: c.config.TCP,
 		FaultsFile: c.getFaultsFile(), EventDirectory: c.getEventDirectory(),
-		Processors: cmp.Or(c.config.Processors, min(max(runtime.GOMAXPROCS(0)/max(len(localNodes), 1), 1), maxNodeProcessors)),
+		Processors: c.countNodeProcessors(),
 		HostRTT:    c.config.HostRTT,
 	}
 	if c.config.EmulateDisk {

@@ -89,6 +89,8 @@ func (n *Node) Start() error {
 	}
 	p.command.Stdout, p.command.Stderr = log, log
 	p.command.Env, p.command.SysProcAttr = n.cluster.buildEnvironment(), BuildProcessAttributes()
+	// The runtime would otherwise start with all of the machine's processors, and never ends the threads that it creates for them.
+	p.command.Env = append(p.command.Env, fmt.Sprint("GOMAXPROCS=", n.cluster.countNodeProcessors()))
 	if c := &n.cluster.config; c.RegionLabels == LabelsInEnvironment {
 		p.command.Env = append(p.command.Env, "BIVANE_LABELS="+c.Map.Sites[n.SiteIndex].Region)
 	}

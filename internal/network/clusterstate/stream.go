@@ -2,7 +2,8 @@ package clusterstate
 
 import "github.com/bivane/fabric/internal/format/wire"
 
-// maxSpeculativeCount bounds the entries in an update that the receiver may be unable to verify.
+// maxSpeculativeCount bounds the entries in an update that the receiver may be unable to verify. In a larger burst the update has
+// none, because a part of the burst rarely completes the receiver's table.
 const maxSpeculativeCount = 32
 
 // Stream is the exchange of entries on one connection, in both directions.
@@ -79,8 +80,10 @@ func (s *Stream) selectEntries() (baseSequence *uint64, entries []*wire.ClusterE
 	switch unsentCount, recentCount := int(t.sequence-knownSequence), t.countRecentChanges(); {
 	case s.remoteBuckets != nil:
 		return new(uint64(0)), t.listDifferentBuckets(s.remoteBuckets)
+	case (knownSequence == 0 || unsentCount > recentCount) && recentCount > maxSpeculativeCount:
+		return nil, nil
 	case knownSequence == 0 || unsentCount > recentCount:
-		return nil, t.listLastChanges(min(recentCount, maxSpeculativeCount), s)
+		return nil, t.listLastChanges(recentCount, s)
 	case s.sharedSequence >= s.sentSequence:
 		return new(uint64(0)), t.listLastChanges(unsentCount, s)
 	default:

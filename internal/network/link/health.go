@@ -20,6 +20,13 @@ func (p *Peer) Probe() {
 	}
 }
 
+// IsNeeded reports that the peer is watched, or that a request or a probe may have waited for its present connection attempt.
+// Otherwise only upkeep has contacted it, and its failure is no reason to probe further nodes (I10).
+func (p *Peer) IsNeeded() bool {
+	urgentUntil := p.prober.urgentUntil
+	return p.watchCount > 0 || urgentUntil != 0 && p.manager.env.Clock.Now() < urgentUntil+timeouts.MaxConnectionSilence
+}
+
 // GetTimeSinceRoundTrip returns how long ago the peer last acknowledged a frame. It is large without a connection.
 func (p *Peer) GetTimeSinceRoundTrip() time.Duration {
 	if p.control == nil {

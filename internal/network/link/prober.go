@@ -55,6 +55,7 @@ func (r *prober) markSuspected(cause error) {
 	}
 	m := p.manager
 	m.statistics.SuspicionCount++
+	wasSilent := p.IsOverdue()
 	p.monitor.MarkSuspected(cause)
 	p.calls.failAllCalls(ErrSuspected)
 	if p.control != nil && p.control.setup.dialState == dialInWindow {
@@ -62,7 +63,9 @@ func (r *prober) markSuspected(cause error) {
 	}
 	p.boot.retryHeldConnections()
 	m.redials.addPeer(p)
-	m.tracker.StartIsolationCheck(p.monitor)
+	if wasSilent || p.IsNeeded() {
+		m.tracker.StartIsolationCheck(p.monitor)
+	}
 }
 
 func (r *prober) handleRoundTrip() {

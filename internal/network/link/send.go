@@ -115,7 +115,7 @@ func (c *connection) addToFrame(message *wire.Message, sizeBytes int) {
 		c.sent.lastPayloadNumber = c.sent.getNextNumber()
 	}
 	c.sent.lastMessageNumber = c.sent.getNextNumber()
-	if message.Key != "" {
+	if message.Key != "" || message.GetRouted() != nil {
 		c.peer.prober.markUrgent(timeouts.Request)
 	}
 	c.scheduleFrame()

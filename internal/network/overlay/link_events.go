@@ -64,7 +64,7 @@ func (o *Overlay) HandleHealthChange(peer *link.Peer) {
 	if node := site.FindNode(peer.Node().Name); node != nil {
 		o.attachPeer(node, peer)
 	}
-	if peer.IsSuspected() && site != o.local && !o.links.ShouldDeferDials() {
+	if peer.IsSuspected() && (peer.IsNeeded() || !o.IsJoined()) && site != o.local && !o.links.ShouldDeferDials() {
 		o.upkeep.probeSite(site, peer)
 	}
 	o.table.scheduleRebuild()
