@@ -41,8 +41,9 @@ type connection struct {
 	isMeasured bool
 	// networkChanges wakes trackLocation.
 	networkChanges chan struct{}
-	// frames belongs to the reader.
-	frames wsutil.Reader
+	// frames and fragments belong to the reader.
+	frames    wsutil.Reader
+	fragments fragmentBuffer
 	// ctx ends when the connection is dropped.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -149,7 +150,8 @@ func (c *connection) readMessages(messages []*protocol.ServerMessage) (_ []*prot
 	if messages, err = decodeFrame(messages, buffer.Bytes()); err != nil {
 		return nil, 0, fmt.Errorf("the ServerFrame is malformed: %w", err)
 	}
-	return messages, buffer.Len(), nil
+	messages, joinedBytes, err := c.fragments.joinMessages(messages, &c.transfer)
+	return messages, buffer.Len() + joinedBytes, err
 }
 
 func (c *connection) handleControlFrame(header ws.Header, frame io.Reader) error {

@@ -240,6 +240,9 @@ func (s *Session) sendOpen() {
 		After: s.options.After, HistoryId: s.options.HistoryID, SkipHistory: s.options.SkipHistory,
 		RouteToken: s.options.RouteToken, SuspectedSite: s.client.getSuspectedSite(), Residency: encodeResidency(s.options.Residency),
 	}
+	if conn.hello.GetHasFragments() {
+		open.AcceptsFragments = new(true)
+	}
 	if len(s.queue.edits) > 0 {
 		open.HasEdits = new(true)
 	}

@@ -68,6 +68,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [request-path.md](decisions/request-path.md): deadlines, admission and batches between the gateway and the owner, and a storm that tests them.
 - [client-expiry.md](decisions/client-expiry.md): forgetting past clients without applying a retry twice.
 - [final-answers.md](decisions/final-answers.md): keeping an abandoned attempt from taking effect after its request was answered.
+- [page-fragments.md](decisions/page-fragments.md): letting acks overtake the download of a large page.
 - [tenant-shares.md](decisions/tenant-shares.md): keeping one tenant's flood from delaying the others.
 - [one-deadline.md](decisions/one-deadline.md): a first byte within 5 s for work of any size.
 - [slow-request-log.md](decisions/slow-request-log.md): explaining a slow request in one log line.

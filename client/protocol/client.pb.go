@@ -455,6 +455,7 @@ type ServerMessage struct {
 	//	*ServerMessage_StandbyWarning
 	//	*ServerMessage_InProgress
 	//	*ServerMessage_Broadcast
+	//	*ServerMessage_Fragment
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -666,6 +667,15 @@ func (x *ServerMessage) GetBroadcast() *Broadcast {
 	return nil
 }
 
+func (x *ServerMessage) GetFragment() *Fragment {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Fragment); ok {
+			return x.Fragment
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -755,6 +765,10 @@ type ServerMessage_Broadcast struct {
 	Broadcast *Broadcast `protobuf:"bytes,540,opt,name=broadcast,proto3,oneof"`
 }
 
+type ServerMessage_Fragment struct {
+	Fragment *Fragment `protobuf:"bytes,680,opt,name=fragment,proto3,oneof"`
+}
+
 func (*ServerMessage_Hello) isServerMessage_Body() {}
 
 func (*ServerMessage_Opened) isServerMessage_Body() {}
@@ -791,6 +805,64 @@ func (*ServerMessage_InProgress) isServerMessage_Body() {}
 
 func (*ServerMessage_Broadcast) isServerMessage_Body() {}
 
+func (*ServerMessage_Fragment) isServerMessage_Body() {}
+
+// Fragment is a piece of a ServerFrame with one large Page, so that other messages need not wait for its download.
+// Its ID is 0. The fragments of one frame precede those of the next.
+type Fragment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the session has ended. The client then discards the frame's earlier fragments.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The size of the data in the frame's later fragments. At 0, the client decodes the concatenation.
+	RemainingBytes uint32 `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Fragment) Reset() {
+	*x = Fragment{}
+	mi := &file_bivane_client_v1_client_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fragment) ProtoMessage() {}
+
+func (x *Fragment) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_client_v1_client_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
+func (*Fragment) Descriptor() ([]byte, []int) {
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Fragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Fragment) GetRemainingBytes() uint32 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
 // Hello is the first message from a node that can serve. Any other node sends go_away instead, so a
 // client that races several nodes takes the first Hello.
 type Hello struct {
@@ -815,14 +887,16 @@ type Hello struct {
 	// The node is recovering from a start, is nearly full, or its work waits. A client that works at another site returns later.
 	IsLoaded *bool `protobuf:"varint,400,opt,name=is_loaded,json=isLoaded,proto3,oneof" json:"is_loaded,omitempty"`
 	// The node takes Broadcast.
-	HasBroadcast  *bool `protobuf:"varint,540,opt,name=has_broadcast,json=hasBroadcast,proto3,oneof" json:"has_broadcast,omitempty"`
+	HasBroadcast *bool `protobuf:"varint,540,opt,name=has_broadcast,json=hasBroadcast,proto3,oneof" json:"has_broadcast,omitempty"`
+	// The node takes Open.accepts_fragments.
+	HasFragments  *bool `protobuf:"varint,680,opt,name=has_fragments,json=hasFragments,proto3,oneof" json:"has_fragments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[4]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +908,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[4]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +921,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{4}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hello) GetSite() string {
@@ -934,6 +1008,13 @@ func (x *Hello) GetHasBroadcast() bool {
 	return false
 }
 
+func (x *Hello) GetHasFragments() bool {
+	if x != nil && x.HasFragments != nil {
+		return *x.HasFragments
+	}
+	return false
+}
+
 // Standby makes the connection wait for the failure of another node, which the client is using. The node
 // that receives it checks that one, and sends a StandbyWarning if it fails. It closes a standby connection
 // with "overloaded" when it needs the capacity. A connection can become a standby once, and an empty Standby ends that.
@@ -947,7 +1028,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[5]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1040,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[5]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1053,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{5}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Standby) GetSite() string {
@@ -1010,7 +1091,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1103,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[6]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1116,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{6}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Site) GetName() string {
@@ -1090,7 +1171,7 @@ type SiteMap struct {
 
 func (x *SiteMap) Reset() {
 	*x = SiteMap{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1183,7 @@ func (x *SiteMap) String() string {
 func (*SiteMap) ProtoMessage() {}
 
 func (x *SiteMap) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[7]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1196,7 @@ func (x *SiteMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteMap.ProtoReflect.Descriptor instead.
 func (*SiteMap) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteMap) GetSites() []*Site {
@@ -1137,7 +1218,7 @@ type Coordinate struct {
 
 func (x *Coordinate) Reset() {
 	*x = Coordinate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1230,7 @@ func (x *Coordinate) String() string {
 func (*Coordinate) ProtoMessage() {}
 
 func (x *Coordinate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[8]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1243,7 @@ func (x *Coordinate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinate.ProtoReflect.Descriptor instead.
 func (*Coordinate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Coordinate) GetVector() []int32 {
@@ -1198,7 +1279,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1291,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[9]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1304,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Limits) GetMaxEditBytes() uint32 {
@@ -1310,14 +1391,16 @@ type Open struct {
 	// The client is searching for a nearer site. For 3 s the session does not pull the document toward this one.
 	Provisional *bool `protobuf:"varint,30,opt,name=provisional,proto3,oneof" json:"provisional,omitempty"`
 	// See Request.residency. It requires editor.
-	Residency     *string `protobuf:"bytes,500,opt,name=residency,proto3,oneof" json:"residency,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Residency *string `protobuf:"bytes,500,opt,name=residency,proto3,oneof" json:"residency,omitempty"`
+	// The node may send a large page as Fragments, which the session's other messages can overtake.
+	AcceptsFragments *bool `protobuf:"varint,680,opt,name=accepts_fragments,json=acceptsFragments,proto3,oneof" json:"accepts_fragments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1412,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[10]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1425,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Open) GetDocumentId() string {
@@ -1457,6 +1540,13 @@ func (x *Open) GetResidency() string {
 	return ""
 }
 
+func (x *Open) GetAcceptsFragments() bool {
+	if x != nil && x.AcceptsFragments != nil {
+		return *x.AcceptsFragments
+	}
+	return false
+}
+
 // Opened is the result of a linearizable read. The session is current when its pages reach seq.
 // No page follows if it already is. AppendResults may precede Opened.
 type Opened struct {
@@ -1475,7 +1565,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1577,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[11]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1590,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Opened) GetSeq() uint64 {
@@ -1557,7 +1647,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1659,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[12]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1672,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Route) GetForwardCount() uint32 {
@@ -1638,7 +1728,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1740,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[13]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1753,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Append) GetFirstClientSeq() uint64 {
@@ -1728,7 +1818,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1830,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[14]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1843,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppendResult) GetFirstClientSeq() uint64 {
@@ -1798,7 +1888,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1900,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[15]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1913,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -1861,7 +1951,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1963,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[16]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1976,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Placement) GetEpoch() uint64 {
@@ -1939,7 +2029,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2041,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[17]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2054,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -2028,7 +2118,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2130,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[18]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2143,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{18}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -2087,7 +2177,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2189,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[19]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2202,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{19}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -2169,7 +2259,7 @@ type SetPresence struct {
 
 func (x *SetPresence) Reset() {
 	*x = SetPresence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2271,7 @@ func (x *SetPresence) String() string {
 func (*SetPresence) ProtoMessage() {}
 
 func (x *SetPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[20]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2284,7 @@ func (x *SetPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPresence.ProtoReflect.Descriptor instead.
 func (*SetPresence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{20}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetPresence) GetData() []byte {
@@ -2215,7 +2305,7 @@ type PresenceChanges struct {
 
 func (x *PresenceChanges) Reset() {
 	*x = PresenceChanges{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2317,7 @@ func (x *PresenceChanges) String() string {
 func (*PresenceChanges) ProtoMessage() {}
 
 func (x *PresenceChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[21]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2330,7 @@ func (x *PresenceChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceChanges.ProtoReflect.Descriptor instead.
 func (*PresenceChanges) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{21}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PresenceChanges) GetChanges() []*Presence {
@@ -2264,7 +2354,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2366,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[22]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2379,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{22}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Presence) GetClientId() string {
@@ -2336,7 +2426,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2438,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[23]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2451,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{23}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Broadcast) GetClientId() string {
@@ -2402,7 +2492,7 @@ type TokenExpiring struct {
 
 func (x *TokenExpiring) Reset() {
 	*x = TokenExpiring{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2504,7 @@ func (x *TokenExpiring) String() string {
 func (*TokenExpiring) ProtoMessage() {}
 
 func (x *TokenExpiring) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[24]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2517,7 @@ func (x *TokenExpiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenExpiring.ProtoReflect.Descriptor instead.
 func (*TokenExpiring) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{24}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{25}
 }
 
 // RefreshToken replaces the session's token. It has no answer; a refused token closes the session,
@@ -2441,7 +2531,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2543,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[25]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2556,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{25}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -2485,7 +2575,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2587,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[26]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2600,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{26}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
 }
 
 // Request is one operation outside a session. It gets one Response, and is safe to repeat.
@@ -2542,7 +2632,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2644,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[27]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2657,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{27}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Request) GetDocumentId() string {
@@ -2803,7 +2893,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2905,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[28]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2918,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{28}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Revoke) GetSubject() string {
@@ -2851,7 +2941,7 @@ type ListDocuments struct {
 
 func (x *ListDocuments) Reset() {
 	*x = ListDocuments{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2953,7 @@ func (x *ListDocuments) String() string {
 func (*ListDocuments) ProtoMessage() {}
 
 func (x *ListDocuments) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[29]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2966,7 @@ func (x *ListDocuments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDocuments.ProtoReflect.Descriptor instead.
 func (*ListDocuments) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{29}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListDocuments) GetAfter() string {
@@ -2904,7 +2994,7 @@ type DocumentList struct {
 
 func (x *DocumentList) Reset() {
 	*x = DocumentList{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3006,7 @@ func (x *DocumentList) String() string {
 func (*DocumentList) ProtoMessage() {}
 
 func (x *DocumentList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[30]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3019,7 @@ func (x *DocumentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentList.ProtoReflect.Descriptor instead.
 func (*DocumentList) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{30}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DocumentList) GetDocuments() []*ListedDocument {
@@ -2960,7 +3050,7 @@ type ListedDocument struct {
 
 func (x *ListedDocument) Reset() {
 	*x = ListedDocument{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3062,7 @@ func (x *ListedDocument) String() string {
 func (*ListedDocument) ProtoMessage() {}
 
 func (x *ListedDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[31]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3075,7 @@ func (x *ListedDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedDocument.ProtoReflect.Descriptor instead.
 func (*ListedDocument) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{31}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListedDocument) GetId() string {
@@ -3027,7 +3117,7 @@ type ReadChanges struct {
 
 func (x *ReadChanges) Reset() {
 	*x = ReadChanges{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3129,7 @@ func (x *ReadChanges) String() string {
 func (*ReadChanges) ProtoMessage() {}
 
 func (x *ReadChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[32]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3142,7 @@ func (x *ReadChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChanges.ProtoReflect.Descriptor instead.
 func (*ReadChanges) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{32}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadChanges) GetCursor() string {
@@ -3075,7 +3165,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3177,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[33]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3190,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{33}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -3137,7 +3227,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3239,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[34]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3252,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{34}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Change) GetId() string {
@@ -3212,7 +3302,7 @@ type StoreYjsUpdate struct {
 
 func (x *StoreYjsUpdate) Reset() {
 	*x = StoreYjsUpdate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3314,7 @@ func (x *StoreYjsUpdate) String() string {
 func (*StoreYjsUpdate) ProtoMessage() {}
 
 func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[35]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3327,7 @@ func (x *StoreYjsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreYjsUpdate.ProtoReflect.Descriptor instead.
 func (*StoreYjsUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{35}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StoreYjsUpdate) GetHistoryId() uint64 {
@@ -3277,7 +3367,7 @@ type CompactYjsDocument struct {
 
 func (x *CompactYjsDocument) Reset() {
 	*x = CompactYjsDocument{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3379,7 @@ func (x *CompactYjsDocument) String() string {
 func (*CompactYjsDocument) ProtoMessage() {}
 
 func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[36]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3392,7 @@ func (x *CompactYjsDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactYjsDocument.ProtoReflect.Descriptor instead.
 func (*CompactYjsDocument) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{36}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
 }
 
 // Read is a linearizable read of one page.
@@ -3326,7 +3416,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3428,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[37]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3441,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{37}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -3409,7 +3499,7 @@ type ListVersions struct {
 
 func (x *ListVersions) Reset() {
 	*x = ListVersions{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3511,7 @@ func (x *ListVersions) String() string {
 func (*ListVersions) ProtoMessage() {}
 
 func (x *ListVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[38]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3524,7 @@ func (x *ListVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
 func (*ListVersions) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{38}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListVersions) GetBefore() uint64 {
@@ -3462,7 +3552,7 @@ type VersionPage struct {
 
 func (x *VersionPage) Reset() {
 	*x = VersionPage{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3564,7 @@ func (x *VersionPage) String() string {
 func (*VersionPage) ProtoMessage() {}
 
 func (x *VersionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[39]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3577,7 @@ func (x *VersionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
 func (*VersionPage) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{39}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VersionPage) GetVersions() []*Version {
@@ -3518,7 +3608,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3620,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[40]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3633,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{40}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Version) GetSeq() uint64 {
@@ -3580,7 +3670,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3682,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[41]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3695,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{41}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Copy) GetSourceId() string {
@@ -3643,7 +3733,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3745,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[42]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3758,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{42}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Create) GetGeneratesId() bool {
@@ -3694,7 +3784,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3796,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[43]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3809,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{43}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
 }
 
 // Move moves the document to a site.
@@ -3733,7 +3823,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3835,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[44]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3848,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{44}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Move) GetSite() string {
@@ -3788,7 +3878,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3890,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[45]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3903,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{45}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Fence) GetCount() uint64 {
@@ -3839,7 +3929,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3941,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[46]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3954,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{46}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{47}
 }
 
 // Response answers a Request.
@@ -3893,7 +3983,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +3995,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[47]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +4008,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{47}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Response) GetError() *Error {
@@ -4021,7 +4111,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4033,7 +4123,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[48]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4046,7 +4136,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{48}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Location) GetOwner() string {
@@ -4126,7 +4216,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4228,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[49]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4241,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{49}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Replica) GetSite() string {
@@ -4195,7 +4285,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4297,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[50]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4310,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{50}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Ping) GetNonce() uint32 {
@@ -4244,7 +4334,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4256,7 +4346,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[51]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4269,7 +4359,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{51}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Pong) GetNonce() uint32 {
@@ -4296,7 +4386,7 @@ type InProgress struct {
 
 func (x *InProgress) Reset() {
 	*x = InProgress{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4398,7 @@ func (x *InProgress) String() string {
 func (*InProgress) ProtoMessage() {}
 
 func (x *InProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[52]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4411,7 @@ func (x *InProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InProgress.ProtoReflect.Descriptor instead.
 func (*InProgress) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{52}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{53}
 }
 
 // Busy says that the node works, but that its answers are slow. A busy node sends it on each connection
@@ -4343,7 +4433,7 @@ type Busy struct {
 
 func (x *Busy) Reset() {
 	*x = Busy{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[53]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4445,7 @@ func (x *Busy) String() string {
 func (*Busy) ProtoMessage() {}
 
 func (x *Busy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[53]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4458,7 @@ func (x *Busy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busy.ProtoReflect.Descriptor instead.
 func (*Busy) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{53}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Busy) GetDurationMs() uint32 {
@@ -4404,7 +4494,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_client_v1_client_proto_msgTypes[54]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4416,7 +4506,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_client_v1_client_proto_msgTypes[54]
+	mi := &file_bivane_client_v1_client_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4429,7 +4519,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{54}
+	return file_bivane_client_v1_client_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Error) GetCode() string {
@@ -4499,7 +4589,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\astandby\x18\xc0\x02 \x01(\v2\x19.bivane.client.v1.StandbyH\x00R\astandby\x12/\n" +
 	"\x12primary_silence_ms\x18\xc1\x02 \x01(\rH\x00R\x10primarySilenceMs\x12<\n" +
 	"\tbroadcast\x18\x9c\x04 \x01(\v2\x1b.bivane.client.v1.BroadcastH\x00R\tbroadcastB\x06\n" +
-	"\x04body\"\x9b\b\n" +
+	"\x04body\"\xd6\b\n" +
 	"\rServerMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12/\n" +
 	"\x05hello\x18\x02 \x01(\v2\x17.bivane.client.v1.HelloH\x00R\x05hello\x122\n" +
@@ -4522,8 +4612,12 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x0fstandby_warning\x18\xc0\x02 \x01(\x0e2 .bivane.client.v1.StandbyWarningH\x00R\x0estandbyWarning\x12@\n" +
 	"\vin_progress\x18\xe0\x03 \x01(\v2\x1c.bivane.client.v1.InProgressH\x00R\n" +
 	"inProgress\x12<\n" +
-	"\tbroadcast\x18\x9c\x04 \x01(\v2\x1b.bivane.client.v1.BroadcastH\x00R\tbroadcastB\x06\n" +
-	"\x04body\"\xd6\x04\n" +
+	"\tbroadcast\x18\x9c\x04 \x01(\v2\x1b.bivane.client.v1.BroadcastH\x00R\tbroadcast\x129\n" +
+	"\bfragment\x18\xa8\x05 \x01(\v2\x1a.bivane.client.v1.FragmentH\x00R\bfragmentB\x06\n" +
+	"\x04body\"G\n" +
+	"\bFragment\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12'\n" +
+	"\x0fremaining_bytes\x18\x02 \x01(\rR\x0eremainingBytes\"\x93\x05\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12,\n" +
@@ -4539,7 +4633,8 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\ais_slow\x18\x84\x02 \x01(\bH\x04R\x06isSlow\x88\x01\x01\x12-\n" +
 	"\x0faccepts_standby\x18\xc0\x02 \x01(\bH\x05R\x0eacceptsStandby\x88\x01\x01\x12!\n" +
 	"\tis_loaded\x18\x90\x03 \x01(\bH\x06R\bisLoaded\x88\x01\x01\x12)\n" +
-	"\rhas_broadcast\x18\x9c\x04 \x01(\bH\aR\fhasBroadcast\x88\x01\x01B\v\n" +
+	"\rhas_broadcast\x18\x9c\x04 \x01(\bH\aR\fhasBroadcast\x88\x01\x01\x12)\n" +
+	"\rhas_fragments\x18\xa8\x05 \x01(\bH\bR\fhasFragments\x88\x01\x01B\v\n" +
 	"\t_site_mapB\r\n" +
 	"\v_network_idB\x18\n" +
 	"\x16_has_provisional_sitesB\x0f\n" +
@@ -4549,7 +4644,8 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x10_accepts_standbyB\f\n" +
 	"\n" +
 	"_is_loadedB\x10\n" +
-	"\x0e_has_broadcast\"1\n" +
+	"\x0e_has_broadcastB\x10\n" +
+	"\x0e_has_fragments\"1\n" +
 	"\aStandby\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\"\xf1\x01\n" +
@@ -4578,7 +4674,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x12max_presence_bytes\x18\x03 \x01(\rR\x10maxPresenceBytes\x12!\n" +
 	"\fmax_sessions\x18\x04 \x01(\rR\vmaxSessions\x128\n" +
 	"\x18max_unacknowledged_edits\x18\x05 \x01(\rR\x16maxUnacknowledgedEdits\x12\"\n" +
-	"\fmax_requests\x18\x98\x02 \x01(\rR\vmaxRequests\"\xef\x04\n" +
+	"\fmax_requests\x18\x98\x02 \x01(\rR\vmaxRequests\"\xb8\x05\n" +
 	"\x04Open\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +
@@ -4598,7 +4694,8 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x10yjs_state_vector\x18\x17 \x01(\fH\x03R\x0eyjsStateVector\x88\x01\x01\x12 \n" +
 	"\thas_edits\x18\x1d \x01(\bH\x04R\bhasEdits\x88\x01\x01\x12%\n" +
 	"\vprovisional\x18\x1e \x01(\bH\x05R\vprovisional\x88\x01\x01\x12\"\n" +
-	"\tresidency\x18\xf4\x03 \x01(\tH\x06R\tresidency\x88\x01\x01B\x06\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tH\x06R\tresidency\x88\x01\x01\x121\n" +
+	"\x11accepts_fragments\x18\xa8\x05 \x01(\bH\aR\x10acceptsFragments\x88\x01\x01B\x06\n" +
 	"\x04_yjsB\x0f\n" +
 	"\r_keep_deletedB\t\n" +
 	"\a_hiddenB\x13\n" +
@@ -4607,7 +4704,8 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"_has_editsB\x0e\n" +
 	"\f_provisionalB\f\n" +
 	"\n" +
-	"_residency\"\xae\x01\n" +
+	"_residencyB\x14\n" +
+	"\x12_accepts_fragments\"\xae\x01\n" +
 	"\x06Opened\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4857,134 +4955,136 @@ func file_bivane_client_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_client_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_bivane_client_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_bivane_client_v1_client_proto_goTypes = []any{
 	(StandbyWarning)(0),        // 0: bivane.client.v1.StandbyWarning
 	(*ClientFrame)(nil),        // 1: bivane.client.v1.ClientFrame
 	(*ServerFrame)(nil),        // 2: bivane.client.v1.ServerFrame
 	(*ClientMessage)(nil),      // 3: bivane.client.v1.ClientMessage
 	(*ServerMessage)(nil),      // 4: bivane.client.v1.ServerMessage
-	(*Hello)(nil),              // 5: bivane.client.v1.Hello
-	(*Standby)(nil),            // 6: bivane.client.v1.Standby
-	(*Site)(nil),               // 7: bivane.client.v1.Site
-	(*SiteMap)(nil),            // 8: bivane.client.v1.SiteMap
-	(*Coordinate)(nil),         // 9: bivane.client.v1.Coordinate
-	(*Limits)(nil),             // 10: bivane.client.v1.Limits
-	(*Open)(nil),               // 11: bivane.client.v1.Open
-	(*Opened)(nil),             // 12: bivane.client.v1.Opened
-	(*Route)(nil),              // 13: bivane.client.v1.Route
-	(*Append)(nil),             // 14: bivane.client.v1.Append
-	(*AppendResult)(nil),       // 15: bivane.client.v1.AppendResult
-	(*Ack)(nil),                // 16: bivane.client.v1.Ack
-	(*Placement)(nil),          // 17: bivane.client.v1.Placement
-	(*Page)(nil),               // 18: bivane.client.v1.Page
-	(*Snapshot)(nil),           // 19: bivane.client.v1.Snapshot
-	(*Edit)(nil),               // 20: bivane.client.v1.Edit
-	(*SetPresence)(nil),        // 21: bivane.client.v1.SetPresence
-	(*PresenceChanges)(nil),    // 22: bivane.client.v1.PresenceChanges
-	(*Presence)(nil),           // 23: bivane.client.v1.Presence
-	(*Broadcast)(nil),          // 24: bivane.client.v1.Broadcast
-	(*TokenExpiring)(nil),      // 25: bivane.client.v1.TokenExpiring
-	(*RefreshToken)(nil),       // 26: bivane.client.v1.RefreshToken
-	(*Close)(nil),              // 27: bivane.client.v1.Close
-	(*Request)(nil),            // 28: bivane.client.v1.Request
-	(*Revoke)(nil),             // 29: bivane.client.v1.Revoke
-	(*ListDocuments)(nil),      // 30: bivane.client.v1.ListDocuments
-	(*DocumentList)(nil),       // 31: bivane.client.v1.DocumentList
-	(*ListedDocument)(nil),     // 32: bivane.client.v1.ListedDocument
-	(*ReadChanges)(nil),        // 33: bivane.client.v1.ReadChanges
-	(*ChangePage)(nil),         // 34: bivane.client.v1.ChangePage
-	(*Change)(nil),             // 35: bivane.client.v1.Change
-	(*StoreYjsUpdate)(nil),     // 36: bivane.client.v1.StoreYjsUpdate
-	(*CompactYjsDocument)(nil), // 37: bivane.client.v1.CompactYjsDocument
-	(*Read)(nil),               // 38: bivane.client.v1.Read
-	(*ListVersions)(nil),       // 39: bivane.client.v1.ListVersions
-	(*VersionPage)(nil),        // 40: bivane.client.v1.VersionPage
-	(*Version)(nil),            // 41: bivane.client.v1.Version
-	(*Copy)(nil),               // 42: bivane.client.v1.Copy
-	(*Create)(nil),             // 43: bivane.client.v1.Create
-	(*Locate)(nil),             // 44: bivane.client.v1.Locate
-	(*Move)(nil),               // 45: bivane.client.v1.Move
-	(*Fence)(nil),              // 46: bivane.client.v1.Fence
-	(*Delete)(nil),             // 47: bivane.client.v1.Delete
-	(*Response)(nil),           // 48: bivane.client.v1.Response
-	(*Location)(nil),           // 49: bivane.client.v1.Location
-	(*Replica)(nil),            // 50: bivane.client.v1.Replica
-	(*Ping)(nil),               // 51: bivane.client.v1.Ping
-	(*Pong)(nil),               // 52: bivane.client.v1.Pong
-	(*InProgress)(nil),         // 53: bivane.client.v1.InProgress
-	(*Busy)(nil),               // 54: bivane.client.v1.Busy
-	(*Error)(nil),              // 55: bivane.client.v1.Error
+	(*Fragment)(nil),           // 5: bivane.client.v1.Fragment
+	(*Hello)(nil),              // 6: bivane.client.v1.Hello
+	(*Standby)(nil),            // 7: bivane.client.v1.Standby
+	(*Site)(nil),               // 8: bivane.client.v1.Site
+	(*SiteMap)(nil),            // 9: bivane.client.v1.SiteMap
+	(*Coordinate)(nil),         // 10: bivane.client.v1.Coordinate
+	(*Limits)(nil),             // 11: bivane.client.v1.Limits
+	(*Open)(nil),               // 12: bivane.client.v1.Open
+	(*Opened)(nil),             // 13: bivane.client.v1.Opened
+	(*Route)(nil),              // 14: bivane.client.v1.Route
+	(*Append)(nil),             // 15: bivane.client.v1.Append
+	(*AppendResult)(nil),       // 16: bivane.client.v1.AppendResult
+	(*Ack)(nil),                // 17: bivane.client.v1.Ack
+	(*Placement)(nil),          // 18: bivane.client.v1.Placement
+	(*Page)(nil),               // 19: bivane.client.v1.Page
+	(*Snapshot)(nil),           // 20: bivane.client.v1.Snapshot
+	(*Edit)(nil),               // 21: bivane.client.v1.Edit
+	(*SetPresence)(nil),        // 22: bivane.client.v1.SetPresence
+	(*PresenceChanges)(nil),    // 23: bivane.client.v1.PresenceChanges
+	(*Presence)(nil),           // 24: bivane.client.v1.Presence
+	(*Broadcast)(nil),          // 25: bivane.client.v1.Broadcast
+	(*TokenExpiring)(nil),      // 26: bivane.client.v1.TokenExpiring
+	(*RefreshToken)(nil),       // 27: bivane.client.v1.RefreshToken
+	(*Close)(nil),              // 28: bivane.client.v1.Close
+	(*Request)(nil),            // 29: bivane.client.v1.Request
+	(*Revoke)(nil),             // 30: bivane.client.v1.Revoke
+	(*ListDocuments)(nil),      // 31: bivane.client.v1.ListDocuments
+	(*DocumentList)(nil),       // 32: bivane.client.v1.DocumentList
+	(*ListedDocument)(nil),     // 33: bivane.client.v1.ListedDocument
+	(*ReadChanges)(nil),        // 34: bivane.client.v1.ReadChanges
+	(*ChangePage)(nil),         // 35: bivane.client.v1.ChangePage
+	(*Change)(nil),             // 36: bivane.client.v1.Change
+	(*StoreYjsUpdate)(nil),     // 37: bivane.client.v1.StoreYjsUpdate
+	(*CompactYjsDocument)(nil), // 38: bivane.client.v1.CompactYjsDocument
+	(*Read)(nil),               // 39: bivane.client.v1.Read
+	(*ListVersions)(nil),       // 40: bivane.client.v1.ListVersions
+	(*VersionPage)(nil),        // 41: bivane.client.v1.VersionPage
+	(*Version)(nil),            // 42: bivane.client.v1.Version
+	(*Copy)(nil),               // 43: bivane.client.v1.Copy
+	(*Create)(nil),             // 44: bivane.client.v1.Create
+	(*Locate)(nil),             // 45: bivane.client.v1.Locate
+	(*Move)(nil),               // 46: bivane.client.v1.Move
+	(*Fence)(nil),              // 47: bivane.client.v1.Fence
+	(*Delete)(nil),             // 48: bivane.client.v1.Delete
+	(*Response)(nil),           // 49: bivane.client.v1.Response
+	(*Location)(nil),           // 50: bivane.client.v1.Location
+	(*Replica)(nil),            // 51: bivane.client.v1.Replica
+	(*Ping)(nil),               // 52: bivane.client.v1.Ping
+	(*Pong)(nil),               // 53: bivane.client.v1.Pong
+	(*InProgress)(nil),         // 54: bivane.client.v1.InProgress
+	(*Busy)(nil),               // 55: bivane.client.v1.Busy
+	(*Error)(nil),              // 56: bivane.client.v1.Error
 }
 var file_bivane_client_v1_client_proto_depIdxs = []int32{
 	3,  // 0: bivane.client.v1.ClientFrame.messages:type_name -> bivane.client.v1.ClientMessage
 	4,  // 1: bivane.client.v1.ServerFrame.messages:type_name -> bivane.client.v1.ServerMessage
-	11, // 2: bivane.client.v1.ClientMessage.open:type_name -> bivane.client.v1.Open
-	14, // 3: bivane.client.v1.ClientMessage.append:type_name -> bivane.client.v1.Append
-	21, // 4: bivane.client.v1.ClientMessage.set_presence:type_name -> bivane.client.v1.SetPresence
-	26, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
-	27, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
-	28, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
-	51, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
-	6,  // 9: bivane.client.v1.ClientMessage.standby:type_name -> bivane.client.v1.Standby
-	24, // 10: bivane.client.v1.ClientMessage.broadcast:type_name -> bivane.client.v1.Broadcast
-	5,  // 11: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
-	12, // 12: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
-	15, // 13: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
-	18, // 14: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
-	22, // 15: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
-	55, // 16: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
-	55, // 17: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
-	25, // 18: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
-	48, // 19: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
-	52, // 20: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
-	55, // 21: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
-	55, // 22: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
-	54, // 23: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
+	12, // 2: bivane.client.v1.ClientMessage.open:type_name -> bivane.client.v1.Open
+	15, // 3: bivane.client.v1.ClientMessage.append:type_name -> bivane.client.v1.Append
+	22, // 4: bivane.client.v1.ClientMessage.set_presence:type_name -> bivane.client.v1.SetPresence
+	27, // 5: bivane.client.v1.ClientMessage.refresh_token:type_name -> bivane.client.v1.RefreshToken
+	28, // 6: bivane.client.v1.ClientMessage.close:type_name -> bivane.client.v1.Close
+	29, // 7: bivane.client.v1.ClientMessage.request:type_name -> bivane.client.v1.Request
+	52, // 8: bivane.client.v1.ClientMessage.ping:type_name -> bivane.client.v1.Ping
+	7,  // 9: bivane.client.v1.ClientMessage.standby:type_name -> bivane.client.v1.Standby
+	25, // 10: bivane.client.v1.ClientMessage.broadcast:type_name -> bivane.client.v1.Broadcast
+	6,  // 11: bivane.client.v1.ServerMessage.hello:type_name -> bivane.client.v1.Hello
+	13, // 12: bivane.client.v1.ServerMessage.opened:type_name -> bivane.client.v1.Opened
+	16, // 13: bivane.client.v1.ServerMessage.append_result:type_name -> bivane.client.v1.AppendResult
+	19, // 14: bivane.client.v1.ServerMessage.page:type_name -> bivane.client.v1.Page
+	23, // 15: bivane.client.v1.ServerMessage.presence:type_name -> bivane.client.v1.PresenceChanges
+	56, // 16: bivane.client.v1.ServerMessage.stalled:type_name -> bivane.client.v1.Error
+	56, // 17: bivane.client.v1.ServerMessage.closed:type_name -> bivane.client.v1.Error
+	26, // 18: bivane.client.v1.ServerMessage.token_expiring:type_name -> bivane.client.v1.TokenExpiring
+	49, // 19: bivane.client.v1.ServerMessage.response:type_name -> bivane.client.v1.Response
+	53, // 20: bivane.client.v1.ServerMessage.pong:type_name -> bivane.client.v1.Pong
+	56, // 21: bivane.client.v1.ServerMessage.go_away:type_name -> bivane.client.v1.Error
+	56, // 22: bivane.client.v1.ServerMessage.presence_refused:type_name -> bivane.client.v1.Error
+	55, // 23: bivane.client.v1.ServerMessage.busy:type_name -> bivane.client.v1.Busy
 	0,  // 24: bivane.client.v1.ServerMessage.standby_warning:type_name -> bivane.client.v1.StandbyWarning
-	53, // 25: bivane.client.v1.ServerMessage.in_progress:type_name -> bivane.client.v1.InProgress
-	24, // 26: bivane.client.v1.ServerMessage.broadcast:type_name -> bivane.client.v1.Broadcast
-	7,  // 27: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
-	10, // 28: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
-	9,  // 29: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
-	7,  // 30: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
-	13, // 31: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
-	16, // 32: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
-	55, // 33: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
-	13, // 34: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
-	17, // 35: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
-	19, // 36: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
-	20, // 37: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
-	23, // 38: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
-	38, // 39: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
-	43, // 40: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
-	44, // 41: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
-	45, // 42: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
-	47, // 43: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
-	36, // 44: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
-	37, // 45: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
-	30, // 46: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
-	33, // 47: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
-	39, // 48: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
-	42, // 49: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
-	29, // 50: bivane.client.v1.Request.revoke:type_name -> bivane.client.v1.Revoke
-	32, // 51: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
-	35, // 52: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
-	41, // 53: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
-	46, // 54: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
-	55, // 55: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
-	13, // 56: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
-	18, // 57: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
-	49, // 58: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
-	31, // 59: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
-	34, // 60: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
-	40, // 61: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
-	50, // 62: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	54, // 25: bivane.client.v1.ServerMessage.in_progress:type_name -> bivane.client.v1.InProgress
+	25, // 26: bivane.client.v1.ServerMessage.broadcast:type_name -> bivane.client.v1.Broadcast
+	5,  // 27: bivane.client.v1.ServerMessage.fragment:type_name -> bivane.client.v1.Fragment
+	8,  // 28: bivane.client.v1.Hello.sites:type_name -> bivane.client.v1.Site
+	11, // 29: bivane.client.v1.Hello.limits:type_name -> bivane.client.v1.Limits
+	10, // 30: bivane.client.v1.Site.coordinate:type_name -> bivane.client.v1.Coordinate
+	8,  // 31: bivane.client.v1.SiteMap.sites:type_name -> bivane.client.v1.Site
+	14, // 32: bivane.client.v1.Opened.route:type_name -> bivane.client.v1.Route
+	17, // 33: bivane.client.v1.AppendResult.acks:type_name -> bivane.client.v1.Ack
+	56, // 34: bivane.client.v1.AppendResult.error:type_name -> bivane.client.v1.Error
+	14, // 35: bivane.client.v1.AppendResult.route:type_name -> bivane.client.v1.Route
+	18, // 36: bivane.client.v1.Ack.placement:type_name -> bivane.client.v1.Placement
+	20, // 37: bivane.client.v1.Page.snapshot:type_name -> bivane.client.v1.Snapshot
+	21, // 38: bivane.client.v1.Page.edits:type_name -> bivane.client.v1.Edit
+	24, // 39: bivane.client.v1.PresenceChanges.changes:type_name -> bivane.client.v1.Presence
+	39, // 40: bivane.client.v1.Request.read:type_name -> bivane.client.v1.Read
+	44, // 41: bivane.client.v1.Request.create:type_name -> bivane.client.v1.Create
+	45, // 42: bivane.client.v1.Request.locate:type_name -> bivane.client.v1.Locate
+	46, // 43: bivane.client.v1.Request.move:type_name -> bivane.client.v1.Move
+	48, // 44: bivane.client.v1.Request.delete:type_name -> bivane.client.v1.Delete
+	37, // 45: bivane.client.v1.Request.store_yjs_update:type_name -> bivane.client.v1.StoreYjsUpdate
+	38, // 46: bivane.client.v1.Request.compact_yjs_document:type_name -> bivane.client.v1.CompactYjsDocument
+	31, // 47: bivane.client.v1.Request.list_documents:type_name -> bivane.client.v1.ListDocuments
+	34, // 48: bivane.client.v1.Request.read_changes:type_name -> bivane.client.v1.ReadChanges
+	40, // 49: bivane.client.v1.Request.list_versions:type_name -> bivane.client.v1.ListVersions
+	43, // 50: bivane.client.v1.Request.copy:type_name -> bivane.client.v1.Copy
+	30, // 51: bivane.client.v1.Request.revoke:type_name -> bivane.client.v1.Revoke
+	33, // 52: bivane.client.v1.DocumentList.documents:type_name -> bivane.client.v1.ListedDocument
+	36, // 53: bivane.client.v1.ChangePage.changes:type_name -> bivane.client.v1.Change
+	42, // 54: bivane.client.v1.VersionPage.versions:type_name -> bivane.client.v1.Version
+	47, // 55: bivane.client.v1.Move.fence:type_name -> bivane.client.v1.Fence
+	56, // 56: bivane.client.v1.Response.error:type_name -> bivane.client.v1.Error
+	14, // 57: bivane.client.v1.Response.route:type_name -> bivane.client.v1.Route
+	19, // 58: bivane.client.v1.Response.page:type_name -> bivane.client.v1.Page
+	50, // 59: bivane.client.v1.Response.location:type_name -> bivane.client.v1.Location
+	32, // 60: bivane.client.v1.Response.document_list:type_name -> bivane.client.v1.DocumentList
+	35, // 61: bivane.client.v1.Response.change_page:type_name -> bivane.client.v1.ChangePage
+	41, // 62: bivane.client.v1.Response.version_page:type_name -> bivane.client.v1.VersionPage
+	51, // 63: bivane.client.v1.Location.replicas:type_name -> bivane.client.v1.Replica
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_bivane_client_v1_client_proto_init() }
@@ -5025,13 +5125,14 @@ func file_bivane_client_v1_client_proto_init() {
 		(*ServerMessage_StandbyWarning)(nil),
 		(*ServerMessage_InProgress)(nil),
 		(*ServerMessage_Broadcast)(nil),
+		(*ServerMessage_Fragment)(nil),
 	}
-	file_bivane_client_v1_client_proto_msgTypes[4].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[6].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[10].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[13].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[17].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[27].OneofWrappers = []any{
+	file_bivane_client_v1_client_proto_msgTypes[5].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[7].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[11].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[14].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[18].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[28].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Create)(nil),
 		(*Request_Locate)(nil),
@@ -5045,20 +5146,20 @@ func file_bivane_client_v1_client_proto_init() {
 		(*Request_Copy)(nil),
 		(*Request_Revoke)(nil),
 	}
-	file_bivane_client_v1_client_proto_msgTypes[35].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[37].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[41].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[36].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[38].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[42].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[44].OneofWrappers = []any{}
-	file_bivane_client_v1_client_proto_msgTypes[47].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[43].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[45].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[48].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_client_v1_client_proto_rawDesc), len(file_bivane_client_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

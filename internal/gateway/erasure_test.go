@@ -268,35 +268,45 @@ func TestResumedEditorGetsNoDeletedText(t *testing.T) {
 }
 
 func TestResumedEditorOnASlowLinkGetsItsAckSoonAfterAnErasure(t *testing.T) {
-	require.Less(t, measureBytesBeforeAck(t, formatStateVector(yjs.StateVector{1: resumedDocumentBytes})), 1000)
+	editor, received := resumeAfterErasure(t, formatStateVector(yjs.StateVector{1: resumedDocumentBytes}))
+	require.EqualValues(t, 3, readUntil(editor, (*protocol.ServerMessage).GetPage).Snapshot.GetSeq())
+	editor.sendMessages(`id: 1 append {first_client_seq: 1 edits: "\0\0"}`)
+	require.Nil(t, editor.readResult().Error)
+	require.Less(t, received.Len(), 1000)
 }
 
 func TestResumedPlainSessionOnASlowLinkGetsItsAckSoonAfterAnErasure(t *testing.T) {
 	// A link of 1 Mbit/s carries maxBytes in the 10 s of P5.
 	const maxBytes = 1_250_000
-	var symptom error
-	if receivedBytes := measureBytesBeforeAck(t, ""); receivedBytes > maxBytes {
-		symptom = fmt.Errorf("%d bytes precede the ack, although the editor missed only two small edits", receivedBytes)
+	editor, received := resumeAfterErasure(t, "accepts_fragments: true")
+	frame := readUntil(editor, (*protocol.ServerMessage).GetFragment).Data
+	editor.sendMessages(`id: 1 append {first_client_seq: 1 edits: "\0\0"}`)
+	message := editor.readMessage()
+	for ; message.GetAppendResult() == nil; message = editor.readMessage() {
+		frame = append(frame, message.GetFragment().GetData()...)
+		time.Sleep(100 * time.Millisecond) // That link needs 500 ms for each fragment.
 	}
-	knownbug.ExpectFailure(t, symptom)
+	require.Nil(t, message.GetAppendResult().Error)
+	require.Less(t, received.Len(), maxBytes)
+	page := joinFragments(editor, frame).GetPage()
+	require.EqualValues(t, 3, page.Snapshot.GetSeq())
+	require.Greater(t, len(page.Snapshot.Data), resumedDocumentBytes)
+	require.EqualValues(t, 4, readUntil(editor, (*protocol.ServerMessage).GetPage).Edits[0].Seq)
 }
 
 const resumedDocumentBytes = 2_000_000
 
-// measureBytesBeforeAck resumes an editor that has missed an insertion and its deletion, with the further fields openFields.
-func measureBytesBeforeAck(t *testing.T, openFields string) int {
+// resumeAfterErasure resumes an editor that has missed an insertion and its deletion, with the further fields openFields.
+func resumeAfterErasure(t *testing.T, openFields string) (editor *testSocket, received *bytes.Buffer) {
 	f := startGateway(t, gateway.Config{})
 	f.storeYjsEdits(yjstest.EncodeInsertion(1, 0, strings.Repeat("x", resumedDocumentBytes)),
 		yjstest.EncodeInsertion(1, resumedDocumentBytes, "secret"), yjstest.EncodeDeletion(1, resumedDocumentBytes, 6))
 	f.readPage("")
 	f.waitForErasure()
-	editor, received := f.dialSocket(), &bytes.Buffer{}
+	editor, received = f.dialSocket(), &bytes.Buffer{}
 	editor.input = io.TeeReader(editor.input, received)
 	editor.sendMessages(`id: 1 open {document_id: "notes" client_id: "editor" editor: true after: 1 ` + openFields + `}`)
-	require.EqualValues(t, 3, readUntil(editor, (*protocol.ServerMessage).GetPage).Snapshot.GetSeq())
-	editor.sendMessages(`id: 1 append {first_client_seq: 1 edits: "\0\0"}`)
-	require.Nil(t, editor.readResult().Error)
-	return received.Len()
+	return editor, received
 }
 
 func TestResumedEditorGetsNoMapValueThatLostToAnEarlierEdit(t *testing.T) {

@@ -70,5 +70,5 @@ Further model testers found these faults in the first version of the fix:
 and the crash and the slow link for providers. The tests of those three are ordinary tests.
 
 The crash remains for reads and plain sessions, which must return a live writer's edits unchanged and cannot tell a silent writer from a crashed one.
-`TestPlainSessionGetsNoDeletedTextBeforeTheOwnerNoticesACrash` is expected to fail. A plain session that has missed deleted content still downloads the whole document, as after any compaction.
-`TestResumedPlainSessionOnASlowLinkGetsItsAckSoonAfterAnErasure` is expected to fail.
+`TestPlainSessionGetsNoDeletedTextBeforeTheOwnerNoticesACrash` is expected to fail. A plain session that has missed deleted content still downloads the whole document, as after any compaction, but
+[its acks overtake that download](../decisions/page-fragments.md).

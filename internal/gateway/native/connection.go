@@ -38,6 +38,9 @@ type connection struct {
 	mutex    sync.Mutex
 	sessions map[uint32]*session
 
+	// fragmentMutex is held while the fragments of one frame are sent.
+	fragmentMutex sync.Mutex
+
 	pausedMutex sync.Mutex
 	// paused holds the sessions that wait for the socket to drain, in the order in which they paused.
 	paused   []*session

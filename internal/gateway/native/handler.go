@@ -135,7 +135,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if c.closeIfUnhealthy() {
 		return
 	}
-	hello := &protocol.Hello{Site: h.config.Site, Node: h.config.Node, Limits: limits}
+	hello := &protocol.Hello{Site: h.config.Site, Node: h.config.Node, Limits: limits, HasFragments: new(true)}
 	if h.config.ClusterVersion.IsFinalized() {
 		hello.HasYjsSync, hello.HasBroadcast = new(true), new(true)
 	}

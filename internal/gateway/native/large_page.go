@@ -31,6 +31,13 @@ const minUncopiedBytes = 16 << 10
 // parts is an encoded message, or some of its fields, as buffers that are written one after another.
 type parts [][]byte
 
+func (p parts) countBytes() (sizeBytes int) {
+	for _, part := range p {
+		sizeBytes += len(part)
+	}
+	return sizeBytes
+}
+
 // encodeField returns a field that holds the concatenation of content.
 func encodeField(number protowire.Number, content parts) parts {
 	return encodeFieldStart(number, content, 0)
@@ -38,10 +45,7 @@ func encodeField(number protowire.Number, content parts) parts {
 
 // encodeFieldStart is encodeField for a field whose last tailBytes follow separately.
 func encodeFieldStart(number protowire.Number, content parts, tailBytes int) parts {
-	sizeBytes := tailBytes
-	for _, part := range content {
-		sizeBytes += len(part)
-	}
+	sizeBytes := content.countBytes() + tailBytes
 	return slices.Concat(parts{protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.BytesType), uint64(sizeBytes))}, content)
 }
 
@@ -77,6 +81,8 @@ type pageDownload struct {
 	tenant     admission.Tenant
 	// response is nil for the page of a session.
 	response *protocol.Response
+	// acceptsFragments is that of the session.
+	acceptsFragments bool
 }
 
 // encodeFrame returns the start of the frame whose page has content, and then tailBytes more.
@@ -114,7 +120,11 @@ func (c *connection) sendContent(target pageDownload, page *wire.Page, detached 
 		return capacity.ErrNoMemory
 	}
 	if detached == nil {
-		c.socket.Send(target.encodeFrame(page, content, 0)...)
+		frame := target.encodeFrame(page, content, 0)
+		if target.acceptsFragments {
+			return c.sendFragments(target.id, frame, socket.Tail{})
+		}
+		c.socket.Send(frame...)
 		return nil
 	}
 	defer c.config.Gate.ReleaseOutput(download.MemoryBytes)
@@ -123,14 +133,19 @@ func (c *connection) sendContent(target pageDownload, page *wire.Page, detached 
 	}
 	tail := socket.Tail{Reader: detached, SizeBytes: detached.SizeBytes, MemoryBytes: download.MemoryBytes}
 	snapshot := encodeWithFields(&protocol.Snapshot{Seq: detached.Seq}, encodeFieldStart(snapshotDataField, nil, tail.SizeBytes))
-	c.socket.SendWithTail(target.encodeFrame(page, append(content, encodeFieldStart(snapshotField, snapshot, tail.SizeBytes)...), tail.SizeBytes), tail)
+	frame := target.encodeFrame(page, append(content, encodeFieldStart(snapshotField, snapshot, tail.SizeBytes)...), tail.SizeBytes)
+	if target.acceptsFragments {
+		return c.sendFragments(target.id, frame, tail)
+	}
+	c.socket.SendWithTail(frame, tail)
 	return nil
 }
 
 // deliverLargePage runs while the subscription is paused, and then resumes it.
 func (s *session) deliverLargePage(page *wire.Page) {
 	c := s.connection
-	if failure := c.sendLargePage(pageDownload{id: s.id, documentID: s.documentID, tenant: s.tenant}, page); failure != nil {
+	target := pageDownload{id: s.id, documentID: s.documentID, tenant: s.tenant, acceptsFragments: s.acceptsFragments}
+	if failure := c.sendLargePage(target, page); failure != nil {
 		c.withSession(s.id, func(*session) { s.endSession(failure) })
 	} else if !c.pauseIfCongested(s) {
 		c.withSession(s.id, func(*session) { s.handle.Resume() })

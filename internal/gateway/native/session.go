@@ -19,14 +19,14 @@ const openBytes = 8 << 10
 
 // session is one open document. Unless noted, its methods require connection.mutex.
 type session struct {
-	connection           *connection
-	id                   uint32
-	documentID, clientID string
-	permission           auth.Permission
-	isYjs                bool
-	handle               service.Session
-	grant                *auth.Grant
-	stopWatch            func()
+	connection              *connection
+	id                      uint32
+	documentID, clientID    string
+	permission              auth.Permission
+	isYjs, acceptsFragments bool
+	handle                  service.Session
+	grant                   *auth.Grant
+	stopWatch               func()
 	// subject and tenant are those of the first token. They are constant once the session is open.
 	subject string
 	tenant  admission.Tenant
@@ -49,6 +49,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	s := &session{connection: c, id: id, documentID: open.DocumentId, clientID: open.ClientId, permission: auth.Read, isYjs: open.GetYjs()}
+	s.acceptsFragments = open.GetAcceptsFragments()
 	if open.Editor {
 		s.permission = auth.Write
 	}

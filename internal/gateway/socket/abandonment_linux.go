@@ -21,3 +21,7 @@ func readUnreadBytes(descriptor uintptr) int {
 	unreadBytes, _ := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) // It is 0 after an error.
 	return unreadBytes
 }
+
+func limitUnsentBytes(descriptor uintptr) error {
+	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+}

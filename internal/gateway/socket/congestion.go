@@ -62,11 +62,32 @@ func (c *Conn) addToQueue(opCode ws.OpCode, parts [][]byte) (hadRoom bool) {
 	return (len(q.shared) == sharedCount || c.hub.gate.HoldBuffers(q.shared[sharedCount:]...)) && hadRoom
 }
 
+// addHeldMessage queues a binary message without a reservation, and returns a channel that is closed after its write.
+func (c *Conn) addHeldMessage(parts [][]byte) <-chan struct{} {
+	if c.queue == nil {
+		c.queue = queuePool.Get().(*queue)
+	}
+	q, sizeBytes := c.queue, 0
+	for _, part := range parts {
+		q.segments, sizeBytes = append(q.segments, segment{data: part}), sizeBytes+len(part)
+	}
+	q.segments[len(q.segments)-1].opCode = ws.OpBinary
+	q.size, q.sharedBytes = q.size+sizeBytes, q.sharedBytes+sizeBytes
+	c.addQueuedBytes(sizeBytes, sizeBytes)
+	if q.released == nil {
+		q.released = make(chan struct{})
+	}
+	return q.released
+}
+
 // releaseQueue recycles a queue that has been written.
 func (c *Conn) releaseQueue(written *queue) {
 	c.addQueuedBytes(-written.size, -written.sharedBytes)
 	if len(written.shared) > 0 {
 		c.hub.gate.ReleaseBuffers(written.shared...)
+	}
+	if written.released != nil {
+		close(written.released)
 	}
 	written.recycle()
 	if c.drained != nil && c.queuedBytes <= c.drainedBytes {

@@ -35,7 +35,7 @@ const (
 )
 
 // Conn is one WebSocket connection. Only its Receiver calls its Read methods and WaitForDrain. The other
-// methods are safe on any goroutine, and only Acquire, DrainInput and WaitUntilReceived block.
+// methods are safe on any goroutine, and only Acquire, DrainInput, SendAndWait and WaitUntilReceived block.
 type Conn struct {
 	hub    *Hub
 	stream net.Conn
@@ -51,8 +51,8 @@ type Conn struct {
 	terminated    sync.WaitGroup
 	terminateOnce sync.Once
 	// endedCount counts the ends of the input and of the output.
-	endedCount    atomic.Int32
-	endOutputOnce sync.Once
+	endedCount                     atomic.Int32
+	endOutputOnce, limitUnsentOnce sync.Once
 
 	unfinished   *semaphore.Weighted
 	sessionCount atomic.Int64

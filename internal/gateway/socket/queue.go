@@ -35,6 +35,8 @@ type queue struct {
 	sharedBytes int
 	// tails has the reader of each segment with tailBytes that is not written yet.
 	tails []io.Reader
+	// released, unless it is nil, is closed when the queue is released.
+	released chan struct{}
 	// header is scratch space for writeFrames.
 	header [ws.MaxHeaderSize]byte
 }

@@ -17,6 +17,8 @@ const (
 	maxInlineBytes = 64 << 10
 	// writeBufferBytes is small, because the writer of each slow client holds a buffer.
 	writeBufferBytes = 16 << 10
+	// maxUnsentBytes bounds the kernel's queue after a SendAndWait. It would otherwise grow to megabytes, where nothing can overtake.
+	maxUnsentBytes = 128 << 10
 )
 
 var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
@@ -65,6 +67,22 @@ func (c *Conn) SendWithTail(parts [][]byte, tail Tail) {
 	c.addQueuedBytes(tail.MemoryBytes, 0)
 	c.markCongested()
 	c.startWriter()
+}
+
+// SendAndWait is Send for parts whose memory the caller holds, and returns when they are written. A download that uses it for each
+// piece delays other messages by one piece and maxUnsentBytes. It returns false if the connection is closing.
+func (c *Conn) SendAndWait(parts ...[]byte) bool {
+	c.limitUnsentOnce.Do(func() { _ = readSocket(c.output.Stream, limitUnsentBytes) }) // A failure only delays other messages.
+	c.mutex.Lock()
+	if c.closing {
+		c.mutex.Unlock()
+		return false
+	}
+	written := c.addHeldMessage(parts)
+	c.startWriter()
+	c.mutex.Unlock()
+	<-written
+	return true
 }
 
 func (c *Conn) sendMessage(priority priority, parts [][]byte) bool {

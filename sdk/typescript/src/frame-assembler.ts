@@ -28,9 +28,11 @@ export class FrameAssembler {
   private byteCount = 0;
   /** The size of the incomplete message with its header, or 0 while that header is incomplete. */
   private expectedBytes = 0;
+  /** The data of the Fragments of an incomplete frame. */
+  private fragments: Uint8Array[] = [];
 
   get hasIncompleteMessage(): boolean {
-    return this.byteCount > 0;
+    return this.byteCount > 0 || this.fragments.length > 0;
   }
 
   /** Returns the messages that `part` completes. */
@@ -48,8 +50,25 @@ export class FrameAssembler {
     }
     this.byteCount = data.length - end;
     this.parts = this.byteCount > 0 ? [data.slice(end)] : [];
-    return protocol.ServerFrame.decode(new SaturatingReader(data.subarray(0, end))).messages;
+    return decodeFrame(data.subarray(0, end)).flatMap((message) =>
+      message.fragment ? this.addFragment(message.fragment) : message,
+    );
   }
+
+  private addFragment({ data, remainingBytes }: protocol.Fragment): protocol.ServerMessage[] {
+    this.fragments.push(data);
+    if (remainingBytes > 0) return [];
+
+    const fragments = this.fragments.splice(0);
+    // An empty fragment abandons the frame.
+    if (data.length === 0) return [];
+    const byteCount = fragments.reduce((sum, fragment) => sum + fragment.length, 0);
+    return decodeFrame(concatenateParts(fragments, byteCount));
+  }
+}
+
+function decodeFrame(data: Uint8Array): protocol.ServerMessage[] {
+  return protocol.ServerFrame.decode(new SaturatingReader(data)).messages;
 }
 
 /** Returns the size of the tag, length and message at `offset`, or 0 if the length is incomplete. */

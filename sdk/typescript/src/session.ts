@@ -205,7 +205,7 @@ export class Session extends StateEmitter<SessionEvents> {
   private createStream(): SessionStream {
     const stream: SessionStream = new SessionStream(this.context.connector, {
       fetchToken: () => this.context.fetchToken(this.documentId),
-      buildOpen: ({ hasYjsSync }) => ({
+      buildOpen: ({ hasYjsSync, hasFragments }) => ({
         documentId: this.documentId,
         clientId: this.clientId,
         editor: !this.readOnly,
@@ -217,6 +217,7 @@ export class Session extends StateEmitter<SessionEvents> {
         residency: this.readOnly ? undefined : this.residency,
         keepDeleted: !this.readOnly && !!this.context.yjs?.keepDeleted,
         yjsStateVector: hasYjsSync ? this.context.source?.encodeStateVector?.() : undefined,
+        acceptsFragments: hasFragments,
       }),
       getExpectation: () => this.getExpectation(),
       hasPendingEdits: () => this.outbox.pendingCount > 0,

@@ -132,6 +132,18 @@ export interface ServerMessage {
   standbyWarning?: StandbyWarning | undefined;
   inProgress?: InProgress | undefined;
   broadcast?: Broadcast | undefined;
+  fragment?: Fragment | undefined;
+}
+
+/**
+ * Fragment is a piece of a ServerFrame with one large Page, so that other messages need not wait for its download.
+ * Its ID is 0. The fragments of one frame precede those of the next.
+ */
+export interface Fragment {
+  /** Empty if the session has ended. The client then discards the frame's earlier fragments. */
+  data: Uint8Array;
+  /** The size of the data in the frame's later fragments. At 0, the client decodes the concatenation. */
+  remainingBytes: number;
 }
 
 /**
@@ -175,7 +187,11 @@ export interface Hello {
     | boolean
     | undefined;
   /** The node takes Broadcast. */
-  hasBroadcast?: boolean | undefined;
+  hasBroadcast?:
+    | boolean
+    | undefined;
+  /** The node takes Open.accepts_fragments. */
+  hasFragments?: boolean | undefined;
 }
 
 /**
@@ -303,7 +319,11 @@ export interface Open {
     | boolean
     | undefined;
   /** See Request.residency. It requires editor. */
-  residency?: string | undefined;
+  residency?:
+    | string
+    | undefined;
+  /** The node may send a large page as Fragments, which the session's other messages can overtake. */
+  acceptsFragments?: boolean | undefined;
 }
 
 /**
@@ -1149,6 +1169,7 @@ function createBaseServerMessage(): ServerMessage {
     standbyWarning: undefined,
     inProgress: undefined,
     broadcast: undefined,
+    fragment: undefined,
   };
 }
 
@@ -1210,6 +1231,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
     }
     if (message.broadcast !== undefined) {
       Broadcast.encode(message.broadcast, writer.uint32(4322).fork()).join();
+    }
+    if (message.fragment !== undefined) {
+      Fragment.encode(message.fragment, writer.uint32(5442).fork()).join();
     }
     return writer;
   },
@@ -1379,6 +1403,71 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             message.broadcast = Broadcast.decode(reader, reader.uint32());
             continue;
           }
+          case 680: {
+            if (tag !== 5442) {
+              break;
+            }
+
+            message.fragment = Fragment.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseFragment(): Fragment {
+  return { data: new Uint8Array(0), remainingBytes: 0 };
+}
+
+export const Fragment: MessageFns<Fragment> = {
+  encode(message: Fragment, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.data.length !== 0) {
+      writer.uint32(10).bytes(message.data);
+    }
+    if (message.remainingBytes !== 0) {
+      writer.uint32(16).uint32(message.remainingBytes);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Fragment {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseFragment();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.data = reader.bytes();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.remainingBytes = reader.uint32();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1406,6 +1495,7 @@ function createBaseHello(): Hello {
     acceptsStandby: undefined,
     isLoaded: undefined,
     hasBroadcast: undefined,
+    hasFragments: undefined,
   };
 }
 
@@ -1446,6 +1536,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.hasBroadcast !== undefined) {
       writer.uint32(4320).bool(message.hasBroadcast);
+    }
+    if (message.hasFragments !== undefined) {
+      writer.uint32(5440).bool(message.hasFragments);
     }
     return writer;
   },
@@ -1557,6 +1650,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.hasBroadcast = reader.bool();
+            continue;
+          }
+          case 680: {
+            if (tag !== 5440) {
+              break;
+            }
+
+            message.hasFragments = reader.bool();
             continue;
           }
         }
@@ -1973,6 +2074,7 @@ function createBaseOpen(): Open {
     hasEdits: undefined,
     provisional: undefined,
     residency: undefined,
+    acceptsFragments: undefined,
   };
 }
 
@@ -2025,6 +2127,9 @@ export const Open: MessageFns<Open> = {
     }
     if (message.residency !== undefined) {
       writer.uint32(4002).string(message.residency);
+    }
+    if (message.acceptsFragments !== undefined) {
+      writer.uint32(5440).bool(message.acceptsFragments);
     }
     return writer;
   },
@@ -2168,6 +2273,14 @@ export const Open: MessageFns<Open> = {
             }
 
             message.residency = reader.string();
+            continue;
+          }
+          case 680: {
+            if (tag !== 5440) {
+              break;
+            }
+
+            message.acceptsFragments = reader.bool();
             continue;
           }
         }
