@@ -56,37 +56,57 @@ func ListNodesByRange(nodeCount int) []int {
 // CountHostsPerRegion returns a number that must divide the host count of the layout Ranges.
 func (w *World) CountHostsPerRegion() int { return min(maxHostsPerRegion, slices.Min(w.NodeCounts)) }
 
+// sitePart is consecutive key ranges of a site, which share a host or a group of hosts.
+type sitePart struct {
+	site  int
+	load  float64
+	group int
+}
+
 // AssignHosts places the nodes. hostCount is at most the number of sites.
 func (w *World) AssignHosts(hostCount int, layout HostLayout) NodeHosts {
 	groupSize := 1
 	if layout == Ranges {
 		groupSize = w.CountHostsPerRegion()
 	}
+	groupCount := hostCount / groupSize
+	var parts []*sitePart
+	partsBySite, loads := make([][]*sitePart, len(w.Sites)), w.estimateLoads()
+	for _, site := range w.Neighbours[0] {
+		partCount := 1
+		if layout == Ranges { // A site with over half of a group's load may span several groups.
+			partCount = min(1+int(2*loads[site]*float64(groupCount)), w.NodeCounts[site]/groupSize)
+		}
+		for range partCount {
+			partsBySite[site] = append(partsBySite[site], &sitePart{site: site, load: loads[site] / float64(partCount)})
+		}
+		parts = append(parts, partsBySite[site]...)
+	}
+	w.assignGroups(parts, groupCount, layout)
 	hosts := make(NodeHosts, len(w.Sites))
-	for site, group := range w.assignSites(hostCount/groupSize, layout) {
+	for site, siteParts := range partsBySite {
 		nodeCount := w.NodeCounts[site]
 		hosts[site] = make([]int, nodeCount)
 		for rangeIndex, node := range ListNodesByRange(nodeCount) {
 			// A range counts as the point at one or two thirds of it, so that sites round in both directions.
-			hosts[site][node] = group*groupSize + (3*rangeIndex+1+site%2)*groupSize/(3*nodeCount)
+			slot := (3*rangeIndex + 1 + site%2) * groupSize * len(siteParts) / (3 * nodeCount)
+			hosts[site][node] = siteParts[slot%len(siteParts)].group*groupSize + slot/len(siteParts)
 		}
 	}
 	return hosts
 }
 
-// assignSites returns the host, or group of hosts, of each site.
-func (w *World) assignSites(hostCount int, layout HostLayout) []int {
-	hosts := make([]int, len(w.Sites))
-	if layout == Spread {
-		// With one part per site, neighbours get consecutive indexes.
-		w.bisectSites(slices.Clone(w.Neighbours[0]), slices.Repeat([]float64{1}, len(hosts)), 0, len(hosts), hosts)
-		for site := range hosts {
-			hosts[site] %= hostCount
-		}
-		return hosts
+// assignGroups sets the host, or group of hosts, of each part.
+func (w *World) assignGroups(parts []*sitePart, groupCount int, layout HostLayout) {
+	if layout != Spread {
+		w.bisectParts(parts, 0, groupCount)
+		return
 	}
-	w.bisectSites(slices.Clone(w.Neighbours[0]), w.estimateLoads(), 0, hostCount, hosts)
-	return hosts
+	// With one group for each site, neighbours get consecutive indexes.
+	w.bisectParts(parts, 0, len(parts))
+	for _, part := range parts {
+		part.group %= groupCount
+	}
 }
 
 // estimateLoads returns each site's share of the CPU time: for its nodes, for its users' documents,
@@ -122,36 +142,40 @@ func (w *World) ListReplicaSites(owner int) []int {
 	return sites
 }
 
-// bisectSites cuts sites across their longest axis, in the ratio of the hosts on each side.
-func (w *World) bisectSites(sites []int, loads []float64, firstHost, hostCount int, hosts []int) {
-	if hostCount == 1 {
-		for _, site := range sites {
-			hosts[site] = firstHost
+// bisectParts cuts parts across their longest axis, in the ratio of the groups on each side.
+func (w *World) bisectParts(parts []*sitePart, firstGroup, groupCount int) {
+	if groupCount == 1 {
+		for _, part := range parts {
+			part.group = firstGroup
 		}
 		return
 	}
-	w.sortAlongLongestAxis(sites)
+	w.sortAlongLongestAxis(parts)
 	total := 0.0
-	for _, site := range sites {
-		total += loads[site]
+	for _, part := range parts {
+		total += part.load
 	}
-	leftHostCount := hostCount / 2
-	target := total * float64(leftHostCount) / float64(hostCount)
+	leftGroupCount := groupCount / 2
+	target := total * float64(leftGroupCount) / float64(groupCount)
 	leftLoad := 0.0
 	cut := 0
-	for cut < len(sites)-(hostCount-leftHostCount) && (cut < leftHostCount || leftLoad+loads[sites[cut]]/2 < target) {
-		leftLoad += loads[sites[cut]]
+	for cut < len(parts)-(groupCount-leftGroupCount) && (cut < leftGroupCount || leftLoad+parts[cut].load/2 < target) {
+		leftLoad += parts[cut].load
 		cut++
 	}
-	w.bisectSites(sites[:cut], loads, firstHost, leftHostCount, hosts)
-	w.bisectSites(sites[cut:], loads, firstHost+leftHostCount, hostCount-leftHostCount, hosts)
+	w.bisectParts(parts[:cut], firstGroup, leftGroupCount)
+	w.bisectParts(parts[cut:], firstGroup+leftGroupCount, groupCount-leftGroupCount)
 }
 
-func (w *World) sortAlongLongestAxis(sites []int) {
+func (w *World) sortAlongLongestAxis(parts []*sitePart) {
 	findFarthest := func(origin int) int {
-		return slices.MaxFunc(sites, func(a, b int) int { return cmp.Compare(w.distancesKm[origin][a], w.distancesKm[origin][b]) })
+		return slices.MaxFunc(parts, func(a, b *sitePart) int {
+			return cmp.Compare(w.distancesKm[origin][a.site], w.distancesKm[origin][b.site])
+		}).site
 	}
-	first := findFarthest(sites[0])
+	first := findFarthest(parts[0].site)
 	fromFirst, fromLast := w.distancesKm[first], w.distancesKm[findFarthest(first)]
-	slices.SortStableFunc(sites, func(a, b int) int { return cmp.Compare(fromFirst[a]-fromLast[a], fromFirst[b]-fromLast[b]) })
+	slices.SortStableFunc(parts, func(a, b *sitePart) int {
+		return cmp.Compare(fromFirst[a.site]-fromLast[a.site], fromFirst[b.site]-fromLast[b.site])
+	})
 }

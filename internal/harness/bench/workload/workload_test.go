@@ -133,3 +133,14 @@ func TestRangesLayoutDividesEachSiteOverOneGroupOfHosts(t *testing.T) {
 		require.Equal(t, []int{first, first + 1, first + 2, first + 3}, slices.Compact(byRange))
 	}
 }
+
+func TestRangesLayoutDividesABusySiteOverSeveralGroups(t *testing.T) {
+	plan, _ := buildPlan(t, "")
+	const busySite = 5
+	for site := range plan.Sites {
+		plan.Sites[site].Weight, plan.NodeCounts[site] = 1, 2
+	}
+	plan.Sites[busySite].Weight, plan.NodeCounts[busySite] = float64(len(plan.Sites)), 6
+	hosts := plan.AssignHosts(20, Ranges)[busySite]
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(hosts))), 6)
+}
