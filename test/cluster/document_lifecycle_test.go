@@ -24,7 +24,7 @@ import (
 
 var (
 	profileDirectory  = flag.String("profile-directory", "", "directory for the nodes' profiles of each step of BenchmarkStoredLifecycle and BenchmarkStoredRepair")
-	lifecycleBasePort = flag.Int("base-port", 0, "first port of the nodes of BenchmarkStoredLifecycle; 0 selects free ports")
+	lifecycleBasePort = flag.Int("base-port", 0, "first port of the nodes of BenchmarkStoredLifecycle and BenchmarkStoredRepair; 0 selects free ports")
 )
 
 const (

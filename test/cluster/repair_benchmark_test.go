@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"crypto/rand"
+	"flag"
 	"fmt"
 	"path"
 	"slices"
@@ -21,18 +22,21 @@ import (
 	"github.com/bivane/fabric/internal/node/admin"
 )
 
+var processorCount = flag.Int("processors", 1, "GOMAXPROCS of each node of BenchmarkStoredRepair")
+
 // settleDuration without a completed move ends a phase of BenchmarkStoredRepair.
 const settleDuration = 4 * time.Second
 
-// BenchmarkStoredRepair measures the repair of a node that has a replica of every closed document, and the return of those
-// documents after its restart. Each of the six nodes has one processor. The CPU time is that of all nodes, for one document.
+// BenchmarkStoredRepair measures `bivane status`, the repair of a node that has a replica of every closed document, and the return of
+// those documents after its restart. The cluster has six nodes. The CPU time is that of all nodes, for one document.
 func BenchmarkStoredRepair(b *testing.B) {
 	world := geography.LoadBuiltIn()
 	var siteIndexes []int
 	for _, name := range []string{"frankfurt", "amsterdam", "paris", "zurich", "prague", "milan"} {
 		siteIndexes = append(siteIndexes, world.FindSite(name))
 	}
-	nodes := launchertest.Start(b, launcher.Config{Map: world.SelectSites(siteIndexes), Processors: 1, EmulateDisk: true}).Nodes()
+	cluster := launchertest.Start(b, launcher.Config{Map: world.SelectSites(siteIndexes), Processors: *processorCount, EmulateDisk: true, BasePort: *lifecycleBasePort})
+	nodes := cluster.Nodes()
 	// The first node is the most central one. It owns a third of the documents, and is a follower of the others.
 	storeDocuments(b, nodes[:3])
 	for sumStatistics(b, nodes).LoadedReplicas > location.ShardVoterCount*location.ShardCount {
@@ -40,6 +44,7 @@ func BenchmarkStoredRepair(b *testing.B) {
 	}
 	typist := openTypist(b, nodes[5])
 	reportLatencies(b, "idle", typeUntil(b, typist, time.After(settleDuration)))
+	b.Run("status", func(b *testing.B) { measureStatus(b, cluster, typist) })
 
 	lostCount := sumStatistics(b, nodes[:1]).StoredReplicas
 	require.NoError(b, nodes[0].Kill())
@@ -113,7 +118,39 @@ func typeUntil[T any](b *testing.B, typist *client.Session, stop <-chan T) (late
 
 func reportLatencies(b *testing.B, name string, latencies []time.Duration) {
 	slices.Sort(latencies)
-	b.Logf("%s: ack p50 %v, p99 %v", name, latencies[len(latencies)/2], latencies[(len(latencies)-1)*99/100])
+	lastIndex := len(latencies) - 1
+	b.Logf("%s: ack p50 %v, p90 %v, p99 %v", name, latencies[lastIndex/2], latencies[lastIndex*9/10], latencies[lastIndex*99/100])
+}
+
+// startProfiles saves the profiles of nodes until stop is called, if the flag asks for them.
+func startProfiles(b *testing.B, nodes []*launcher.Node) (stop func()) {
+	ctx, cancel := context.WithCancel(b.Context())
+	var profiles sync.WaitGroup
+	for _, node := range nodes {
+		if *profileDirectory != "" {
+			profiles.Go(func() { saveProfiles(ctx, node, path.Base(b.Name())) })
+		}
+	}
+	return func() {
+		cancel()
+		profiles.Wait()
+	}
+}
+
+// measureStatus runs `bivane status` without a pause. Each run makes every node sweep its replicas.
+func measureStatus(b *testing.B, cluster *launcher.Cluster, typist *client.Session) {
+	defer startProfiles(b, cluster.Nodes())()
+	stop, latencies := make(chan struct{}), make(chan []time.Duration)
+	go func() { latencies <- typeUntil(b, typist, stop) }()
+	runCount, startedAt := 0, time.Now()
+	for ; time.Since(startedAt) < 2*settleDuration; runCount++ {
+		_, err := cluster.RunCommand(b.Context(), "status")
+		require.NoError(b, err)
+	}
+	close(stop)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(time.Since(startedAt).Seconds()/float64(runCount), "s")
+	reportLatencies(b, b.Name(), <-latencies)
 }
 
 // measureMoves reports the cost of the moves that countMoves counts, from the first until there is none for settleDuration.
@@ -134,13 +171,7 @@ func measureMoves(b *testing.B, nodes []*launcher.Node, typist *client.Session, 
 		}
 		firstCount, firstCPU, startedAt = count, sumCPU(), time.Now()
 	}
-	profileContext, stopProfiles := context.WithCancel(b.Context())
-	var profiles sync.WaitGroup
-	for _, node := range nodes {
-		if *profileDirectory != "" {
-			profiles.Go(func() { saveProfiles(profileContext, node, path.Base(b.Name())) })
-		}
-	}
+	stopProfiles := startProfiles(b, nodes)
 	stop, latencies := make(chan struct{}), make(chan []time.Duration)
 	go func() { latencies <- typeUntil(b, typist, stop) }()
 	lastCount, endedAt := firstCount, time.Now()
@@ -153,7 +184,6 @@ func measureMoves(b *testing.B, nodes []*launcher.Node, typist *client.Session, 
 	busyCPU, busyDuration := sumCPU()-firstCPU, time.Since(startedAt)
 	close(stop)
 	stopProfiles()
-	profiles.Wait()
 	reportLatencies(b, b.Name(), <-latencies)
 	idleStartCPU := sumCPU()
 	typeUntil(b, typist, time.After(settleDuration))
