@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bivane/fabric/internal/host/nonblocking"
 )
 
 func readPeerState(descriptor uintptr) peerState {
-	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := nonblocking.GetTCPInfo(descriptor)
 	if err != nil {
 		return peerState{}
 	}

@@ -70,8 +70,6 @@ type Hub struct {
 
 	queuedBytes       atomic.Int64
 	slowConsumerCount atomic.Uint64
-	// inputAt is about the getTime of the last input, and resumedAt that of the last one after minStallDuration without any.
-	inputAt, resumedAt atomic.Int64
 
 	// upgradeMutex is read-locked from a handshake's last check until its connection is registered. Shutdown thus
 	// finds every connection whose client may have sent a message.

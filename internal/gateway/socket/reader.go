@@ -19,9 +19,6 @@ import (
 // idleTimeout is the silence after which a client is pinged, and after which it is then closed.
 const idleTimeout = time.Minute
 
-// minStallDuration is the least time without running that counts toward the deadline of a request.
-const minStallDuration = 100 * time.Millisecond
-
 // errNoInput is a temporary net.Error, after which crypto/tls continues a partial record.
 const errNoInput = syscall.EAGAIN
 
@@ -88,7 +85,6 @@ func (c *Conn) Serve(receiver Receiver) {
 func (c *Conn) handleInput(mayHaveEnded bool) {
 	c.output.markReadable(mayHaveEnded)
 	now := c.hub.getTime()
-	c.hub.recordInput(now)
 	c.reader.heardAt.Store(int64(now))
 	c.reader.hasEvent.Store(true)
 	if c.reader.isIdle.CompareAndSwap(true, false) {
@@ -107,32 +103,14 @@ func (c *Conn) GetInputWait() time.Duration {
 		return 0
 	}
 	if c.reader.measuredAt != c.reader.startedAt {
-		c.reader.measuredAt, c.reader.inputWait = c.reader.startedAt, c.reader.startedAt-c.reader.scheduledAt
-		if c.hub.mayHaveStalled(c.reader.scheduledAt) {
-			c.reader.inputWait = max(c.reader.inputWait, getPeerState(c.output.Stream).idleTime)
-		}
+		// Only the kernel knows of input that has arrived while the process was not running.
+		c.reader.measuredAt = c.reader.startedAt
+		c.reader.inputWait = max(c.reader.startedAt-c.reader.scheduledAt, getPeerState(c.output.Stream).idleTime)
 	}
 	if wait := c.reader.inputWait; wait >= admission.BusyDelay {
 		return wait
 	}
 	return 0
-}
-
-// recordInput notes the end of each period without input on any connection.
-func (h *Hub) recordInput(now time.Duration) {
-	// The stores are rare, because many goroutines read these fields.
-	if gap := now - time.Duration(h.inputAt.Load()); gap >= admission.BusyDelay {
-		if gap >= minStallDuration {
-			h.resumedAt.Store(int64(now))
-		}
-		h.inputAt.Store(int64(now))
-	}
-}
-
-// mayHaveStalled reports whether the input that the process saw at seenAt may have arrived while it was not running.
-// Only the kernel knows, and asking it costs a system call. A node without any input before has the time for that.
-func (h *Hub) mayHaveStalled(seenAt time.Duration) bool {
-	return seenAt-time.Duration(h.resumedAt.Load()) < minStallDuration
 }
 
 func (c *Conn) runReader() {
