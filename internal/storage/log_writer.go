@@ -59,12 +59,13 @@ type logWriter struct {
 	isIdle         sync.Cond
 	isWriting      bool
 	queue          []frame
-	spareBuffer    []byte
 	isTimerPending bool
+	// spareBuffers has capacity for the buffers of two frames, because one fills while the other is written.
+	spareBuffers [][]byte
 }
 
 func newLogWriter(config Config, fail failureHandler) *logWriter {
-	w := &logWriter{config: config, fail: fail}
+	w := &logWriter{config: config, fail: fail, spareBuffers: make([][]byte, 0, 2)}
 	w.onSynced, w.isIdle.L = w.finishFrame, &w.mutex
 	return w
 }
@@ -76,8 +77,7 @@ func (w *logWriter) appendCommit(target segment, records []byte, syncID uint64, 
 		w.isIdle.Wait()
 	}
 	if len(w.queue) == 0 || w.queue[len(w.queue)-1].segment != target || w.queue[len(w.queue)-1].onReplaced != nil {
-		w.queue = append(w.queue, frame{segment: target, data: append(w.spareBuffer, make([]byte, frameHeaderBytes)...)})
-		w.spareBuffer = nil
+		w.queue = append(w.queue, frame{segment: target, data: append(w.takeBuffer(), make([]byte, frameHeaderBytes)...)})
 	}
 	last := &w.queue[len(w.queue)-1]
 	last.data = append(last.data, records...)
@@ -89,6 +89,14 @@ func (w *logWriter) appendCommit(target segment, records []byte, syncID uint64, 
 		time.AfterFunc(maxIdleDelay, w.expireIdleDelay)
 	}
 	w.unlockAndWrite()
+}
+
+// takeBuffer requires mutex.
+func (w *logWriter) takeBuffer() (buffer []byte) {
+	if last := len(w.spareBuffers) - 1; last >= 0 {
+		buffer, w.spareBuffers = w.spareBuffers[last], slices.Delete(w.spareBuffers, last, last+1)
+	}
+	return buffer
 }
 
 func (w *logWriter) isQueueFull() bool {
@@ -200,7 +208,9 @@ func (w *logWriter) finishFrame(syncError error) {
 func (w *logWriter) reportFrame(duration time.Duration) {
 	w.config.OnSync(w.current.syncID, duration)
 	w.mutex.Lock()
-	w.spareBuffer = resetBuffer(w.current.data)
+	if len(w.spareBuffers) < cap(w.spareBuffers) {
+		w.spareBuffers = append(w.spareBuffers, resetBuffer(w.current.data))
+	}
 	w.current = frame{}
 	w.isWriting = false
 	w.isIdle.Broadcast()
