@@ -119,7 +119,8 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 			replica.isNewFollower = !replica.state.HasTail && !location.IsShardKey(key)
 		}
 	}
-	if isForged(replica.state, from, message.From) {
+	// The endpoint is in the replica's own memory, whereas the member's name costs three cache misses.
+	if sender := replica.endpoints.findByID(message.From); (sender == nil || sender.peer != from) && isForged(replica.state, from, message.From) {
 		return
 	}
 	if replica.IsRecovering() {
