@@ -88,10 +88,13 @@ func (c *cluster) measureUsage() (cpuSeconds float64, residentBytes int, err err
 	return cpuSeconds, residentBytes, nil
 }
 
-// startProfiles runs saveProfiles for each server in group, if profiles were requested.
+// startProfiles saves the profiles of each server in group, if they were requested.
 func (c *cluster) startProfiles(group *errgroup.Group) {
 	for index := 0; index < len(c.profileURLs) && c.profileDirectory != ""; index++ {
 		group.Go(func() error { return c.saveProfiles(index) })
+		group.Go(func() error {
+			return c.saveProfile(index, "allocs", fmt.Sprintf("allocs?seconds=%d", int(c.duration.Seconds())))
+		})
 	}
 }
 

@@ -32,7 +32,7 @@ func startFabric(ctx context.Context, c *cluster) (system, error) {
 		if err := pki.IssueNodeCertificate(c.directory, c.directory, name, name, nil); err != nil {
 			return nil, err
 		}
-		err := c.startServer(c.nodeBinary, "node", "--data-dir", c.getPath(name), "--log-level", "error",
+		err := c.startServer(c.nodeBinary, "node", "--data-dir", c.getPath(name), "--log-level", "error", "--memory-mb", strconv.Itoa(c.memoryMB),
 			"--ca-file", c.getPath("ca.crt"), "--cert-file", c.getPath(name+".crt"), "--key-file", c.getPath(name+".key"),
 			"--seeds", c.getAddress(0, peerPort), "--peer-listen", c.getAddress(index, peerPort),
 			"--client-listen", c.getAddress(index, clientPort), "--admin-listen", c.getAddress(index, adminPort))

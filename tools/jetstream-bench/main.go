@@ -23,7 +23,7 @@ const serverCount = 3
 type options struct {
 	systemNames                                             []string
 	cores                                                   []int
-	documentCount, outstandingCount, runCount               int
+	documentCount, outstandingCount, runCount, memoryMB     int
 	zipfExponent                                            float64
 	seed                                                    uint64
 	warmup, duration, setupTimeout                          time.Duration
@@ -57,6 +57,7 @@ func main() {
 	pflag.IntVar(&o.documentCount, "documents", 1000, "number of documents")
 	pflag.IntVar(&o.outstandingCount, "outstanding", 2048, "unacknowledged edits at any time")
 	pflag.IntVar(&o.runCount, "runs", 3, "runs of each system, each on a new cluster")
+	pflag.IntVar(&o.memoryMB, "memory-mb", 1024, "memory_mb of the fabric's nodes")
 	pflag.Float64Var(&o.zipfExponent, "zipf", 0.9, "skew over the documents")
 	pflag.Uint64Var(&o.seed, "seed", 1, "seed of the first run")
 	pflag.DurationVar(&o.warmup, "warmup", 5*time.Second, "load before the measurement")
@@ -65,7 +66,7 @@ func main() {
 	pflag.StringVar(&o.dataDirectory, "data-directory", os.TempDir(), "parent of the servers' temporary directories")
 	pflag.StringVar(&o.natsBinary, "nats-binary", "", "nats-server executable (default: built from this module)")
 	pflag.StringVar(&o.nodeBinary, "node-binary", "", "bivane executable (default: built from this checkout)")
-	pflag.StringVar(&o.profileDirectory, "profile-directory", "", "directory for CPU and heap profiles of the fabric's nodes")
+	pflag.StringVar(&o.profileDirectory, "profile-directory", "", "directory for CPU, allocation and heap profiles of the fabric's nodes")
 	pflag.BoolVar(&o.measuresColdOpens, "cold-opens", false, "measure the fabric's open and first edit of each closed document instead")
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
