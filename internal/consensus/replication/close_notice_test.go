@@ -71,7 +71,11 @@ func TestSummaryNeedsNoReadOfTheStoreOnceTheClusterIsFinalized(t *testing.T) {
 		if isFinalized {
 			f.engine.env.ClusterVersion.Finalize()
 		}
-		for _, value := range [][]byte{[]byte("first"), make([]byte, maxSummaryBytes+1), []byte("last")} {
+		f.state.IsSummaryAbsent, f.host.readCount = isFinalized, 0
+		_, exists := f.Values().Get(SummaryName)
+		require.False(t, exists)
+		require.Equal(t, isFinalized, f.host.readCount == 0)
+		for _, value := range [][]byte{make([]byte, maxSummaryBytes+1), []byte("first"), make([]byte, maxSummaryBytes+1), []byte("last")} {
 			f.Values().Set(SummaryName, value)
 			f.applier.writeCheckpoint()
 			f.closeIdle()

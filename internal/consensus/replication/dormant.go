@@ -52,7 +52,7 @@ func (e *Engine) StartDormant(key string, groupID uint64) bool {
 	e.catalog.CreateState(key, &wire.ReplicaState{
 		ReplicaId: member.ReplicaId, StorageId: uint64(e.allocateStorageID(key)), Record: record,
 		Term: getFoundingTerm(key, record), Vote: record.OwnerId, Commit: 1, PublishedIndex: 1,
-		CheckpointTerm: 1, CheckpointIndex: 1, TruncatedTerm: 1, TruncatedIndex: 1,
+		CheckpointTerm: 1, CheckpointIndex: 1, TruncatedTerm: 1, TruncatedIndex: 1, IsSummaryAbsent: e.env.ClusterVersion.IsFinalized(),
 		// After a restart this differs from the current boot, so the replica recovers first (I8).
 		RecoveredBootId: member.BootId,
 	})

@@ -70,12 +70,16 @@ func (v Values) makeKey(name string) []byte { return append(v.id.makeKey(valueSe
 
 // Get returns the value of name, which the caller must not change.
 func (v Values) Get(name string) ([]byte, bool) {
-	if name == SummaryName && v.replica != nil && len(v.replica.state.Summary) > 0 {
-		return v.replica.state.Summary, true
+	if name == SummaryName && v.replica != nil && isSummaryKnown(v.replica.state) {
+		return v.replica.state.Summary, !v.replica.state.IsSummaryAbsent
 	}
 	value, found := v.store.Get(v.makeKey(name))
 	v.updateSummary(name, value)
 	return value, found
+}
+
+func isSummaryKnown(state *wire.ReplicaState) bool {
+	return len(state.Summary) > 0 || state.IsSummaryAbsent
 }
 
 func (v Values) updateSummary(name string, value []byte) {
@@ -84,7 +88,7 @@ func (v Values) updateSummary(name string, value []byte) {
 	}
 	// Release 0.3.0 would keep the copy as an unknown field, and not update it.
 	state := v.replica.state
-	if state.Summary = nil; len(value) <= maxSummaryBytes && v.replica.engine.env.ClusterVersion.IsFinalized() {
+	if state.Summary, state.IsSummaryAbsent = nil, false; len(value) <= maxSummaryBytes && v.replica.engine.env.ClusterVersion.IsFinalized() {
 		state.Summary = slices.Clone(value)
 	}
 }
@@ -118,7 +122,7 @@ func (v Values) Scan(start, end string, visit func(name, value []byte) bool) {
 // InspectSummary returns the value SummaryName in the checkpoint of an unloaded replica, or false if that is damaged.
 func (e *Engine) InspectSummary(state *wire.ReplicaState) (summary []byte, isReadable bool) {
 	summary = state.Summary
-	isReadable = len(summary) > 0 || e.InspectValues(state, func(values Values) bool {
+	isReadable = isSummaryKnown(state) || e.InspectValues(state, func(values Values) bool {
 		summary, _ = values.Get(SummaryName)
 		return true
 	})

@@ -108,9 +108,11 @@ type ReplicaState struct {
 	// The DutyMark.archive_id for which the archive's bit of settled_duties holds.
 	SettledArchiveId uint64 `protobuf:"fixed64,500,opt,name=settled_archive_id,json=settledArchiveId,proto3" json:"settled_archive_id,omitempty"`
 	// A copy of the state machine's value replication.SummaryName, or empty. It needs cluster version 5.
-	Summary       []byte `protobuf:"bytes,220,opt,name=summary,proto3" json:"summary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Summary []byte `protobuf:"bytes,220,opt,name=summary,proto3" json:"summary,omitempty"`
+	// Set from the creation of a group until the first write of that value. It needs cluster version 5.
+	IsSummaryAbsent bool `protobuf:"varint,660,opt,name=is_summary_absent,json=isSummaryAbsent,proto3" json:"is_summary_absent,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -302,6 +304,13 @@ func (x *ReplicaState) GetSummary() []byte {
 		return x.Summary
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetIsSummaryAbsent() bool {
+	if x != nil {
+		return x.IsSummaryAbsent
+	}
+	return false
 }
 
 // ClosedTerm lets an owner continue its term after it has closed its group.
@@ -2108,7 +2117,7 @@ var File_bivane_disk_v1_disk_proto protoreflect.FileDescriptor
 
 const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\xe7\x06\n" +
+	"\x19bivane/disk/v1/disk.proto\x12\x0ebivane.disk.v1\x1a\x1dbivane/wire/v1/location.proto\x1a\x1cbivane/wire/v1/request.proto\"\x94\a\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -2137,7 +2146,8 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x12settled_generation\x18\xd5\x02 \x01(\x04R\x11settledGeneration\x12$\n" +
 	"\runlogged_mark\x18\xa4\x03 \x01(\fR\funloggedMark\x12-\n" +
 	"\x12settled_archive_id\x18\xf4\x03 \x01(\x06R\x10settledArchiveId\x12\x19\n" +
-	"\asummary\x18\xdc\x01 \x01(\fR\asummary\"\x8a\x01\n" +
+	"\asummary\x18\xdc\x01 \x01(\fR\asummary\x12+\n" +
+	"\x11is_summary_absent\x18\x94\x05 \x01(\bR\x0fisSummaryAbsent\"\x8a\x01\n" +
 	"\n" +
 	"ClosedTerm\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x12\n" +

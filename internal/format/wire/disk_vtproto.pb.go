@@ -45,6 +45,7 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r.SettledDuties = m.SettledDuties
 	r.SettledGeneration = m.SettledGeneration
 	r.SettledArchiveId = m.SettledArchiveId
+	r.IsSummaryAbsent = m.IsSummaryAbsent
 	if rhs := m.Record; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *Record }); ok {
 			r.Record = vtpb.CloneVT()
@@ -717,6 +718,18 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSummaryAbsent {
+		i--
+		if m.IsSummaryAbsent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SettledArchiveId != 0 {
 		i -= 8
@@ -2806,6 +2819,9 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if m.SettledArchiveId != 0 {
 		n += 10
 	}
+	if m.IsSummaryAbsent {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4087,6 +4103,26 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SettledArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 660:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSummaryAbsent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSummaryAbsent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
