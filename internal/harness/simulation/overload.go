@@ -110,6 +110,10 @@ func (r *overloadRun) runPhases() {
 	if r.load.prepareIncident != nil {
 		startIncident, warmUp = r.load.prepareIncident(r), 0
 	}
+	// The caches have grown without a budget so far, and need a second to shrink to it.
+	for _, node := range r.Nodes() {
+		node.Environment().Admission.SetMemory(memoryBudgetBytes, 0)
+	}
 	r.setUserCount(int(math.Ceil(min(r.load.factor*saturatingCount, maxConnectionCount/r.cpuSlowdown))))
 	undoLimit = r.load.limit(r)
 	finishReport := r.watchLoad(probe)

@@ -2,7 +2,9 @@ package testbed
 
 import (
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -67,7 +69,17 @@ func (r *remoteSession) Append(edits *wire.Append, done func(*wire.Response)) {
 			return
 		}
 		edits.ElapsedMs = uint32(e.inputWait.Milliseconds())
+		isAnswered := false
+		if sizeBytes > capacity.MaxSmallInputBytes {
+			// This is the gateway's first InProgress.
+			r.cluster.AfterFunc(max(0, timeouts.GatewayDeadline-e.inputWait), func() {
+				if !isAnswered {
+					e.sendOutput(0, func() {})
+				}
+			})
+		}
 		r.session.Append(edits, func(response *wire.Response) {
+			isAnswered = true
 			r.Node.ChargeCPU(world.MessageCost)
 			r.gate.ReleaseEdit(sizeBytes)
 			e.sendAnswer(0, func() { done(response) })
