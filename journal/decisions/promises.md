@@ -55,3 +55,17 @@ a record of clients' requests can show. A name in quotes is a rule in the audit'
 | Upgrade: both releases serve together, any node can go back, and finalizing needs no outage | Every older rule, with `--upgrade-from` |
 | Tenant shares | Not in a record, because they promise latencies. `internal/gateway`'s tests and the simulator |
 | A revoked machine loses its connections, and a thief cannot sign a command | Not in a record. `TestInventoryIsDeployedRenewedAndHasAMachineRevokedUnderLoad` and `internal/network/signing`'s users |
+
+## Seeing the new rules fail
+
+Each rule has a planted violation in a record. One run on real nodes also had these bugs planted in the product, and 3,635 violations:
+
+| planted bug | rule | violations |
+|---|---|---|
+| Placement and the store ignore labels | "Residency sites", "Residency disks" | 183 and 17 |
+| A Hocuspocus update is acknowledged before it is stored | "Hocuspocus saved" | 37 of 170 checks |
+| A room sends each broadcast twice | "Broadcast at_most_once" | 189 |
+| A summary has half of its seq | "Feed complete" | 487 |
+| A listing omits `more` near its end | "Listing complete" | 2,618 |
+| A revocation ignores its prefix | "Revocation scope" | 88 |
+| A revoked session ends 25 s late | "Revocation ends_sessions" | 16 |

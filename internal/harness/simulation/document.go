@@ -97,8 +97,8 @@ func (d *document) checkError(failure *wire.Error, allowed ...wire.ErrorCode) {
 	if d.isDeleted() {
 		allowed = append(allowed, wire.ErrorCode_ERROR_CODE_DELETED)
 	}
-	if d.hasRemovedLabelledNode() {
-		allowed = append(allowed, wire.ErrorCode_ERROR_CODE_RESIDENCY_UNSATISFIABLE) // Its replacement may not have joined yet.
+	if d.residency != nil && d.group.Configuration() == nil && d.mayLackLabelledDomains() {
+		allowed = append(allowed, wire.ErrorCode_ERROR_CODE_RESIDENCY_UNSATISFIABLE)
 	}
 	if !failure.IsRetryable() && !slices.Contains(allowed, failure.Code) {
 		d.reportf("unexpected "+failure.Code.String(), "%s: %s", d.id, failure.Message)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -39,14 +40,24 @@ func TestHomeShardReplicaFindsItsRemovalAfterAllFormerVotersAreLost(t *testing.T
 }
 
 // The stale replicas hold each request for about a second, and one of them answers the lookups at the
-// shard's ring position. Only a search of other sites finds the current voters. Three voters can leave only an unguarded shard.
+// shard's ring position. Only a search of other sites finds the current voters.
 func TestStaleHomeShardReplicasFindTheirRemovalAlthoughAttemptsFailSlowly(t *testing.T) {
-	s := newScript(t, startUnfinalized)
+	for _, isGuarded := range []bool{false, true} {
+		t.Run(fmt.Sprint("guarded ", isGuarded), func(t *testing.T) { runStaleHomeShardReplicas(t, isGuarded) })
+	}
+}
+
+// Only one voter can miss the move of a guarded shard, so a second old disk supplies the third stale replica.
+func runStaleHomeShardReplicas(t *testing.T, isGuarded bool) {
+	s := newScript(t, func(config *clusterConfig) { config.fabric.StartsUnfinalized = !isGuarded })
 	former := s.listShardVoters()
 	s.machines[former[0].Index].extraRTT = 150 * time.Millisecond
 	stale := getFabric(former[0]).Engine().Catalog().FindRecord(scriptShardKey)
-	rollBack := s.copyDisk(former[0].Self.Site)
-	heal := s.partitionSites(joinSites(former[3:]...), anySite)
+	rollBacks := []func(){s.copyDisk(former[0].Self.Site)}
+	if isGuarded {
+		rollBacks = append(rollBacks, s.copyDisk(former[3].Self.Site))
+	}
+	heal := s.partitionSites(joinSites(listLaggingVoters(former, isGuarded)...), anySite)
 	s.drainHomeShard()
 	for _, node := range former[1:3] {
 		s.destroyNode(node)
@@ -63,7 +74,9 @@ func TestStaleHomeShardReplicasFindTheirRemovalAlthoughAttemptsFailSlowly(t *tes
 		}
 		s.handleReceive(from, to, frame)
 	}
-	rollBack()
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
 	heal()
 	s.waitForConvergence()
 	s.healAndVerify()

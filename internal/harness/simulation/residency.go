@@ -45,8 +45,12 @@ func (c *cluster) listLabels(name string, site geography.Site) []string {
 
 func hasLabel(node *world.Node) bool { return len(node.Labels) > 0 }
 
-func (c *cluster) hasRemovedLabelledNode() bool {
-	return slices.ContainsFunc(c.Nodes(), func(node *world.Node) bool { return hasLabel(node) && c.machines[node.Index].isRemoved })
+// mayLackLabelledDomains does not count the replacements of removed sites, because a node may not know of them yet.
+func (c *cluster) mayLackLabelledDomains() bool {
+	original := slices.DeleteFunc(c.listRemainingNodes(nil), func(node *world.Node) bool {
+		return !hasLabel(node) || strings.HasPrefix(node.Self.Site, replacementSitePrefix)
+	})
+	return c.countFailureDomains(original) < c.config.fabric.ReplicaCount
 }
 
 // chooseResidency labels two documents in three.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -60,27 +61,42 @@ func TestHomeShardReplicaQueriesItsMembersTwice(t *testing.T) {
 	s.healAndVerify()
 }
 
-// Of the former voters, two have missed the move, two have old disks and one has an empty disk. Only
-// the cluster state of the last one tells of the move. Rule 15 forbids such a move to a guarded shard.
+// Of the former voters, two have old disks and one has an empty disk. Only the cluster state of that one tells of the move.
+// The other two have missed the move. Rule 15 forbids that in a guarded shard, so there the fourth has an old disk too.
 func TestFormerHomeShardVoterStaysBelowGossipedIndex(t *testing.T) {
-	s := newScript(t, startUnfinalized)
-	former, next := s.listShardVoters(), s.getNodes("CDEFG")
-	rollBacks := []func(){s.copyDisk(former[0].Self.Site), s.copyDisk(former[1].Self.Site)}
-	healLagging := s.partitionSites(joinSites(former[3:]...), anySite)
-	s.startShardMove(former[0], next...)
-	s.runUntil(func() bool { return slices.Equal(s.listShardVoters(), next) })
-	s.restartOnEmptyDisk(former[2])
-	s.runUntil(func() bool { return len(getFabric(former[2]).Membership().LazyState().ListEntries("shard/")) == 1 })
+	for _, isGuarded := range []bool{false, true} {
+		t.Run(fmt.Sprint("guarded ", isGuarded), func(t *testing.T) {
+			s := newScript(t, func(config *clusterConfig) { config.fabric.StartsUnfinalized = !isGuarded })
+			former, next := s.listShardVoters(), s.getNodes("CDEFG")
+			rollBacks := []func(){s.copyDisk(former[0].Self.Site), s.copyDisk(former[1].Self.Site)}
+			if isGuarded {
+				rollBacks = append(rollBacks, s.copyDisk(former[3].Self.Site))
+			}
+			healLagging := s.partitionSites(joinSites(listLaggingVoters(former, isGuarded)...), anySite)
+			s.startShardMove(former[0], next...)
+			s.runUntil(func() bool { return slices.Equal(s.listShardVoters(), next) })
+			s.restartOnEmptyDisk(former[2])
+			s.runUntil(func() bool { return len(getFabric(former[2]).Membership().LazyState().ListEntries("shard/")) == 1 })
 
-	s.cutOffHomeShard()
-	healLagging()
-	for _, rollBack := range rollBacks {
-		rollBack()
+			s.cutOffHomeShard()
+			healLagging()
+			for _, rollBack := range rollBacks {
+				rollBack()
+			}
+			s.runFor(8 * time.Second)
+			require.True(t, isShardRecovering(former[0]))
+			require.True(t, isShardRecovering(former[1]))
+			s.healAndVerify()
+		})
 	}
-	s.runFor(8 * time.Second)
-	require.True(t, isShardRecovering(former[0]))
-	require.True(t, isShardRecovering(former[1]))
-	s.healAndVerify()
+}
+
+// listLaggingVoters returns the most voters that may miss a move of the home shard away from all five.
+func listLaggingVoters(voters []*world.Node, isGuarded bool) []*world.Node {
+	if isGuarded {
+		return voters[4:]
+	}
+	return voters[3:]
 }
 
 func TestHomeShardReplicaWaitsWhileTwoFailureDomainsAreLost(t *testing.T) {

@@ -170,6 +170,18 @@ func TestRepairWaitsForASiteWithTheLabel(t *testing.T) {
 	c.requireResident(3)
 }
 
+// The simulator's random runs leave this out, because their checks require full replication.
+func TestRaisedReplicaCountKeepsADocumentWithinTooFewLabelledDomains(t *testing.T) {
+	c := newLabelledCluster(t, cluster{labelledSiteIndexes: secondArea})
+	c.createResident()
+	c.replicaCount = 5
+	c.restartNodes(c.Nodes())
+	c.RunFor(time.Minute)
+	c.appendEdits(0, 2, residentText)
+	require.Nil(t, c.submitWithResidency(1, insideResidency, newAppend(3, residentText)))
+	c.requireResident(3)
+}
+
 func TestDrainKeepsTheResidency(t *testing.T) {
 	c := newLabelledCluster(t, cluster{labelledSiteIndexes: []int{0, 4, 5, 6}})
 	require.Nil(t, c.submitWithResidency(4, insideResidency, newAppend(1, residentText)))
