@@ -15,6 +15,8 @@ const (
 	maxCandidateSites = 16
 	// maxIdleReconnectDelay spreads the reconnects of a failed site's clients that await no answer.
 	maxIdleReconnectDelay = 500 * time.Millisecond
+	// A Client is quiet after quietPeriod without an edit, and then uses Pong.reconnect_spread_ms if that is longer.
+	quietPeriod = 10 * time.Second
 	// stableLifetime is the age from which the failure of a connection adds no backoff.
 	stableLifetime = 2 * time.Second
 	// maxUnstableCount connections in a row may fail younger than that before the backoff starts.
@@ -36,6 +38,8 @@ var (
 type failover struct {
 	race          *race
 	lastDialError error
+	// editedAt is when the Client last received an edit or an ack.
+	editedAt time.Duration
 	// hasFailed is set once a connection has failed.
 	hasFailed bool
 	// unstableCount counts consecutive connections that failed within stableLifetime.
@@ -173,7 +177,11 @@ func (c *Client) failConnection(conn *connection, cause error) {
 	if c.unstableCount > maxUnstableCount {
 		next.delay = getBackoff(c.unstableCount - maxUnstableCount)
 	} else if idle {
-		next.delay, next.urgent = rand.N(maxIdleReconnectDelay), make(chan struct{}, 1)
+		spread := maxIdleReconnectDelay
+		if next.isYielding = conn.reconnectSpread > spread && readClock()-c.editedAt >= quietPeriod; next.isYielding {
+			spread = conn.reconnectSpread
+		}
+		next.delay, next.urgent = rand.N(spread), make(chan struct{}, 1)
 	}
 	if delay := getOverloadDelay(cause); delay > 0 {
 		next.delay, next.urgent = max(next.delay, delay), nil

@@ -54,8 +54,8 @@ type liveness struct {
 	isPingAwaited bool
 	// silent is set while the Client looks for a replacement.
 	silent bool
-	// nodeKeepaliveInterval is that of the last answer to a ping.
-	nodeKeepaliveInterval time.Duration
+	// nodeKeepaliveInterval and reconnectSpread are those of the last answer to a ping.
+	nodeKeepaliveInterval, reconnectSpread time.Duration
 }
 
 // silenceRecorder reads from a connection's stream and maintains readingSince.
@@ -215,6 +215,7 @@ func (c *connection) handlePong(pong *protocol.Pong) {
 		c.recordProgress() // The node is still reading what the client has sent.
 	} else {
 		c.nodeKeepaliveInterval = time.Duration(pong.KeepaliveMs) * time.Millisecond
+		c.reconnectSpread = time.Duration(pong.GetReconnectSpreadMs()) * time.Millisecond
 	}
 	if now := readClock(); pong.Nonce == c.pingNonce && c.sampledNonce != c.pingNonce {
 		c.sampledNonce = c.pingNonce

@@ -60,6 +60,8 @@ type racePlan struct {
 	// delay precedes the first attempt, unless urgent is signalled.
 	delay  time.Duration
 	urgent chan struct{}
+	// isYielding is set if delay lets the other clients of a crowded node go first.
+	isYielding bool
 	// probeInterval is set if the Client has a working connection. It separates the passes over the
 	// candidates, which are then not hedged and must answer within probeTimeout.
 	probeInterval time.Duration
@@ -150,7 +152,9 @@ func (c *Client) runRace(ctx context.Context, r *race) {
 		for c.mustDelayRace(r) && waitFor(ctx, hedgeDelay, nil) {
 			continue
 		}
-		c.requestWarning()
+		if round == 0 {
+			c.consultStandby(ctx, r)
+		}
 		if round == 0 && r.preference != nil {
 			go c.retryPreferredSite(ctx, r)
 		}

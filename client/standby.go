@@ -19,6 +19,8 @@ const (
 	maxDialCountForStandby = 32
 	// An isolated node still answers pings when its neighbour calls it failed, and answers "site_isolated" a little later.
 	isolationCheckCount, isolationCheckInterval = 2, 80 * time.Millisecond
+	// The standby's node has found a crash at most warningLag after the Client. Its answer to a crowd may take answerTimeout.
+	warningLag, answerTimeout = 100 * time.Millisecond, 2 * time.Second
 	// standbyKeepaliveInterval is within the timeouts of nodes, proxies and NATs.
 	standbyKeepaliveInterval = 25 * time.Second
 )
@@ -34,6 +36,8 @@ type standbyKeeper struct {
 	cancel context.CancelFunc
 	// failedUntil is the end of the last warning that primary's node has failed.
 	failedUntil time.Duration
+	// cancelWait, unless it is nil, is called for each Pong of spare.
+	cancelWait context.CancelFunc
 }
 
 func (c *Client) needsStandby() bool {
@@ -180,20 +184,44 @@ func (c *Client) reportToStandby(silence time.Duration) {
 	}
 }
 
-// requestWarning precedes the dials that replace a lost connection. If its node has failed, the standby says so within an RTT.
-func (c *Client) requestWarning() {
+// consultStandby precedes the dials that replace a lost connection. If its node has failed, the standby says so and takes over,
+// which ends ctx. Only the Client's own site is dialled meanwhile: a crowd's abandoned handshakes would delay those answers.
+func (c *Client) consultStandby(ctx context.Context, r *race) {
+	answered := c.requestWarning()
+	if answered == nil {
+		return
+	}
+	if r.preference != nil {
+		go c.dialPreferredSite(ctx, r, dialTimeout)
+	}
+	waitFor(ctx, answerTimeout, answered)
+	waitFor(ctx, warningLag, nil)
+}
+
+// requestWarning returns a channel that is closed when the standby has answered or ended, or nil if there is nothing to ask.
+func (c *Client) requestWarning() (answered <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.unlock()
-	if k := c.standby; c.connection == nil && k != nil && k.spare != nil && k.spare.ctx.Err() == nil {
-		k.spare.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_PrimarySilenceMs{}})
+	k := c.standby
+	if c.connection != nil || k == nil || k.spare == nil || k.spare.ctx.Err() != nil {
+		return nil
 	}
+	k.spare.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_PrimarySilenceMs{}})
+	k.spare.sendPing()
+	ctx, cancel := context.WithCancel(k.spare.ctx)
+	k.cancelWait = cancel
+	return ctx.Done()
 }
 
 // handleStandbyMessage takes the messages of the spare connection. Any other than these says that its node is
 // busy or is closing the connection.
 func (c *Client) handleStandbyMessage(k *standbyKeeper, message *protocol.ServerMessage) {
 	switch body := message.Body.(type) {
-	case nil, *protocol.ServerMessage_Pong:
+	case nil:
+	case *protocol.ServerMessage_Pong:
+		if k.cancelWait != nil {
+			k.cancelWait()
+		}
 	case *protocol.ServerMessage_StandbyWarning:
 		if body.StandbyWarning == protocol.StandbyWarning_STANDBY_WARNING_FAILED {
 			k.failedUntil = readClock() + suspicionLifetime

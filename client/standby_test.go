@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -79,27 +81,106 @@ func TestStandbyTakesOverWithoutAHandshake(t *testing.T) {
 	}
 }
 
-func TestClientThatHasLostItsNodeAsksItsStandbyForTheWarning(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, dials := startScriptedClient(t)
-		acceptDial := func(site string) *scriptedConn {
-			conn, hello := <-dials, newHello(site)
-			hello.GetHello().AcceptsStandby = new(true)
-			sendFrame(conn, hello)
-			return conn
-		}
-		primary := acceptDial("paris")
-		_, err := c.Open("notes", client.SessionOptions{})
-		require.NoError(t, err)
-		sendFrame(primary, newOpened(primary.takeMessages()[0].Id, 0))
-		go answerPings(t.Context(), primary)
-		spare := acceptDial("london")
-		require.NotNil(t, spare.takeOnlyMessage(t).GetStandby())
+// losePrimary returns the standby of a Client whose node has closed its connection. The Client has dialled its own site, and asked the standby.
+func losePrimary(t *testing.T) (spare *scriptedConn, dials chan *scriptedConn) {
+	c, dials := startScriptedClient(t)
+	acceptDial := func(site string) *scriptedConn {
+		conn, hello := <-dials, newHello(site)
+		hello.GetHello().AcceptsStandby = new(true)
+		sendFrame(conn, hello)
+		return conn
+	}
+	primary := acceptDial("paris")
+	_, err := c.Open("notes", client.SessionOptions{})
+	require.NoError(t, err)
+	sendFrame(primary, newOpened(primary.takeMessages()[0].Id, 0))
+	go answerPings(t.Context(), primary)
+	spare = acceptDial("london")
+	require.NotNil(t, spare.takeOnlyMessage(t).GetStandby())
 
-		primary.Close()
-		<-dials
-		require.IsType(t, &protocol.ClientMessage_PrimarySilenceMs{}, spare.takeOnlyMessage(t).Body)
+	primary.Close()
+	redial := <-dials
+	require.Equal(t, "paris:80", redial.address)
+	redial.Close()
+	require.IsType(t, &protocol.ClientMessage_PrimarySilenceMs{}, spare.takeMessages()[0].Body)
+	return spare, dials
+}
+
+func TestClientThatHasLostItsNodeDialsNoOtherSiteWhileItsStandbyIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		spare, dials := losePrimary(t)
+		time.Sleep(1500 * time.Millisecond)
+		sendFrame(spare, &protocol.ServerMessage{Body: &protocol.ServerMessage_StandbyWarning{StandbyWarning: protocol.StandbyWarning_STANDBY_WARNING_FAILED}})
+		require.True(t, slices.ContainsFunc(spare.takeMessages(), func(message *protocol.ClientMessage) bool { return message.GetOpen() != nil }))
+		require.Empty(t, dials)
 	})
+}
+
+func TestClientDialsOtherSitesIfItsStandbyHasNoWarning(t *testing.T) {
+	for name, test := range map[string]struct {
+		answer        func(*scriptedConn)
+		expectedDelay time.Duration
+	}{
+		"pong": {func(spare *scriptedConn) {
+			sendFrame(spare, &protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: &protocol.Pong{Nonce: 1}}})
+		}, 100 * time.Millisecond},
+		"close":   {func(spare *scriptedConn) { spare.Close() }, 100 * time.Millisecond},
+		"silence": {func(*scriptedConn) {}, 2100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				spare, dials := losePrimary(t)
+				askedAt := time.Now()
+				test.answer(spare)
+				for conn := <-dials; conn.address != "london:80"; conn = <-dials {
+					conn.Close()
+				}
+				require.Equal(t, test.expectedDelay, time.Since(askedAt))
+			})
+		})
+	}
+}
+
+func TestOnlyAQuietClientOfACrowdedNodeDelaysItsReconnect(t *testing.T) {
+	const unreachedSpreadMs = math.MaxUint32
+	for name, test := range map[string]struct {
+		beforeLoss, afterLoss func(*client.Client, *client.Session)
+		isDelayed             bool
+	}{
+		"quiet":       {isDelayed: true},
+		"recent edit": {beforeLoss: func(c *client.Client, _ *client.Session) { c.ReportEdit() }},
+		"edit during the delay": {afterLoss: func(_ *client.Client, session *client.Session) {
+			_, _ = session.Submit([]byte("x"))
+		}},
+		"y-websocket update": {afterLoss: func(c *client.Client, _ *client.Session) { c.CheckNode() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, dials := startScriptedClient(t)
+				primary := <-dials
+				sendFrame(primary, newHello("paris"))
+				require.NotNil(t, primary.takeOnlyMessage(t).GetPing())
+				session, err := c.Open("notes", client.SessionOptions{})
+				require.NoError(t, err)
+				pong := &protocol.Pong{Nonce: 1, ReconnectSpreadMs: new(uint32(unreachedSpreadMs))}
+				sendFrame(primary, newOpened(primary.takeOnlyMessage(t).Id, 0), &protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: pong}})
+				synctest.Wait()
+				if test.beforeLoss != nil {
+					test.beforeLoss(c, session)
+				}
+				primary.Close()
+				synctest.Wait()
+				go func() { _, _, _ = c.WatchNode(t.Context()) }()
+				synctest.Wait()
+				if test.afterLoss != nil {
+					test.afterLoss(c, session)
+				}
+				time.Sleep(500 * time.Millisecond)
+				synctest.Wait()
+				require.Equal(t, test.isDelayed, len(dials) == 0)
+			})
+		})
+	}
 }
 
 func TestBusyNoticeDelaysTheStandbyOnlyBriefly(t *testing.T) {

@@ -12,9 +12,11 @@ func (s *Session) handleMessage(message *protocol.ServerMessage) {
 	conn := s.connection
 	switch body := message.Body.(type) {
 	case *protocol.ServerMessage_AppendResult:
+		s.client.editedAt = readClock()
 		s.handleAppendResult(body.AppendResult)
 		conn.leaveIfIsolated(body.AppendResult.Error)
 	case *protocol.ServerMessage_Page:
+		s.client.editedAt = readClock()
 		s.handlePage(body.Page)
 	case *protocol.ServerMessage_Presence:
 		s.handlePresence(body.Presence.Changes)

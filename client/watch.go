@@ -13,15 +13,25 @@ const minCheckInterval = 200 * time.Millisecond
 
 // CheckNode pings the node, unless it has just answered. Call it after sending to the URL of WatchNode
 // something that has no answer, so that the Client notices a failure as soon as it does for its own edits.
+// While the Client has no node, call it instead of sending, which ends any delay of the reconnect.
 func (c *Client) CheckNode() {
 	c.mutex.Lock()
 	defer c.unlock()
 	conn := c.connection
-	if conn != nil && describePrimary(conn) == standby.Answering && !conn.delaysPings() && readClock()-conn.pingedAt >= minCheckInterval {
+	if c.editedAt = readClock(); conn == nil {
+		c.expediteReconnect()
+	} else if describePrimary(conn) == standby.Answering && !conn.delaysPings() && readClock()-conn.pingedAt >= minCheckInterval {
 		conn.sendPing()
 		conn.isPingAwaited = true
 		conn.timer.Reset(conn.rtt + pingRepeatDelay)
 	}
+}
+
+// ReportEdit says that an edit has arrived from the URL of WatchNode. When a crowded node fails, the clients with recent edits reconnect first.
+func (c *Client) ReportEdit() {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.editedAt = readClock()
 }
 
 // ReportRefusal makes the Client leave the node at baseURL, if it still uses that. Call it when a connection to the
@@ -40,7 +50,9 @@ func (c *Client) ReportRefusal(baseURL string) {
 func (c *Client) WatchNode(ctx context.Context) (baseURL string, connected context.Context, err error) {
 	for {
 		c.mutex.Lock()
-		c.expediteReconnect()
+		if c.race != nil && !c.race.isYielding {
+			c.expediteReconnect()
+		}
 		c.unlock()
 		conn, err := c.waitForConnection(ctx)
 		if err != nil {

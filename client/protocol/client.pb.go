@@ -4327,9 +4327,12 @@ type Pong struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint32                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Until its next Pong, the client may ping after this much silence although it awaits nothing. 0 means 10 s.
-	KeepaliveMs   uint32 `protobuf:"varint,2,opt,name=keepalive_ms,json=keepaliveMs,proto3" json:"keepalive_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepaliveMs uint32 `protobuf:"varint,2,opt,name=keepalive_ms,json=keepaliveMs,proto3" json:"keepalive_ms,omitempty"`
+	// About the time that another site needs to take over all clients of this node. After losing the connection, a client that has
+	// sent or received no edit for 10 s waits a random part of it, so that the others go first. It is absent at a node with few clients.
+	ReconnectSpreadMs *uint32 `protobuf:"varint,3,opt,name=reconnect_spread_ms,json=reconnectSpreadMs,proto3,oneof" json:"reconnect_spread_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
@@ -4372,6 +4375,13 @@ func (x *Pong) GetNonce() uint32 {
 func (x *Pong) GetKeepaliveMs() uint32 {
 	if x != nil {
 		return x.KeepaliveMs
+	}
+	return 0
+}
+
+func (x *Pong) GetReconnectSpreadMs() uint32 {
+	if x != nil && x.ReconnectSpreadMs != nil {
+		return *x.ReconnectSpreadMs
 	}
 	return 0
 }
@@ -4920,10 +4930,12 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\"\x1c\n" +
 	"\x04Ping\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\rR\x05nonce\"?\n" +
+	"\x05nonce\x18\x01 \x01(\rR\x05nonce\"\x8c\x01\n" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\rR\x05nonce\x12!\n" +
-	"\fkeepalive_ms\x18\x02 \x01(\rR\vkeepaliveMs\"\f\n" +
+	"\fkeepalive_ms\x18\x02 \x01(\rR\vkeepaliveMs\x123\n" +
+	"\x13reconnect_spread_ms\x18\x03 \x01(\rH\x00R\x11reconnectSpreadMs\x88\x01\x01B\x16\n" +
+	"\x14_reconnect_spread_ms\"\f\n" +
 	"\n" +
 	"InProgress\"J\n" +
 	"\x04Busy\x12\x1f\n" +
@@ -5153,6 +5165,7 @@ func file_bivane_client_v1_client_proto_init() {
 	file_bivane_client_v1_client_proto_msgTypes[45].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[48].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[49].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1666,6 +1666,10 @@ func (m *Pong) CloneVT() *Pong {
 	r := new(Pong)
 	r.Nonce = m.Nonce
 	r.KeepaliveMs = m.KeepaliveMs
+	if rhs := m.ReconnectSpreadMs; rhs != nil {
+		tmpVal := *rhs
+		r.ReconnectSpreadMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5669,6 +5673,11 @@ func (m *Pong) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReconnectSpreadMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReconnectSpreadMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.KeepaliveMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepaliveMs))
 		i--
@@ -7516,6 +7525,9 @@ func (m *Pong) SizeVT() (n int) {
 	}
 	if m.KeepaliveMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepaliveMs))
+	}
+	if m.ReconnectSpreadMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReconnectSpreadMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16581,6 +16593,26 @@ func (m *Pong) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReconnectSpreadMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReconnectSpreadMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -195,6 +195,19 @@ func TestClientThatUsesTheShortKeepaliveGetsHeartbeats(t *testing.T) {
 	require.Equal(t, keepaliveMs, heartbeat.GetKeepaliveMs())
 }
 
+func TestPongOfACrowdedNodeSpreadsTheReconnects(t *testing.T) {
+	t.Parallel()
+	f := startGateway(t, gateway.Config{})
+	s := f.dialSocket()
+	s.sendMessages(`ping {nonce: 1}`)
+	require.Nil(t, s.readMessage().GetPong().ReconnectSpreadMs)
+	for range 500 {
+		f.dialSocket()
+	}
+	s.sendMessages(`ping {nonce: 2}`)
+	require.EqualValues(t, 501, s.readMessage().GetPong().GetReconnectSpreadMs())
+}
+
 func TestExpiredTokenEndsOpenSession(t *testing.T) {
 	t.Parallel()
 	issuer := authtest.NewIssuer(t)

@@ -28,6 +28,9 @@ const (
 	minMultiplexedCount  = 5
 	busyRequestCount     = 4096
 	minRequestShareCount = 4
+	// reconnectCost is the CPU time of a handshake, an open and an election. Clients use minReconnectSpread anyway.
+	reconnectCost                          = time.Millisecond
+	minReconnectSpread, maxReconnectSpread = 500 * time.Millisecond, 8 * time.Second
 )
 
 // idleHeartbeat has a nonce that no library's Ping reaches. With 0, a client would assume that a transfer is in progress.
@@ -149,6 +152,9 @@ func (c *connection) handlePing(nonce uint32) {
 	pong, isBusy := &protocol.Pong{Nonce: nonce}, c.config.Gate.IsBusy()
 	if !isBusy {
 		pong.KeepaliveMs = uint32(c.keepalives.HandlePing(c, &c.busy.keepalive, c.busy.editedAt).Milliseconds())
+	}
+	if spread := time.Duration(c.config.Hub.Statistics().ConnectionCount) * reconnectCost; spread > minReconnectSpread {
+		pong.ReconnectSpreadMs = new(uint32(min(spread, maxReconnectSpread).Milliseconds()))
 	}
 	sendPong := func() {
 		c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: pong}})

@@ -15,7 +15,7 @@ const (
 	// minEvictionOccupancy each handshake closes one, so they never keep another client out.
 	maxStandbyOccupancy, minEvictionOccupancy = 0.5, 0.75
 	// The warned clients all open their documents, which costs warningBatchCost for a batch. The pause after it grows with the node's delay.
-	warningBatchSize, warningBatchCost, maxWarningPause = 64, 10 * time.Millisecond, 50 * time.Millisecond
+	warningBatchSize, warningBatchCost, maxWarningPause = 64, 10 * time.Millisecond, 200 * time.Millisecond
 	// failureLifetime exceeds the time between two batches, also at a node that is short of CPU time.
 	failureLifetime = time.Second
 	// minReportInterval separates the reports about one node that reach the event loop.

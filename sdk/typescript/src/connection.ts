@@ -15,6 +15,8 @@ const REQUEST_POLL_INTERVAL_MS = 10;
 const MAX_REQUEST_WAIT_MS = 2000;
 /** By this age of a connection, the sessions have sent what they had pending. */
 const MIN_CATCH_UP_MS = 1000;
+/** A client that has had no edit for this long uses Pong.reconnectSpreadMs. */
+const QUIET_PERIOD_MS = 10_000;
 
 /** A ClientMessage without its stream ID. */
 export type Command = Omit<protocol.ClientMessage, "id">;
@@ -74,6 +76,8 @@ export class Connection {
   private frameParts: Uint8Array[] = [];
   private frameBytes = 0;
   private lastStreamId = 0;
+  private editedAt = -Infinity;
+  private reconnectSpreadMs = 0;
   private lastNonce = 0;
 
   constructor(
@@ -149,6 +153,16 @@ export class Connection {
     const rttMs = performance.now() - startedAt;
     this.liveness?.recordRtt(rttMs);
     return rttMs;
+  }
+
+  /** Notes an edit or an ack, also on another socket to the node. */
+  recordEdit(): void {
+    this.editedAt = performance.now();
+  }
+
+  /** Returns the longest time for which the client lets the others of a crowded node reconnect first. That is 0 after a recent edit. */
+  getYieldMs(): number {
+    return performance.now() - this.editedAt < QUIET_PERIOD_MS ? 0 : this.reconnectSpreadMs;
   }
 
   /** Makes the node watch that of `primary`, and pass its warnings to `onWarning`. */
@@ -240,6 +254,7 @@ export class Connection {
       return this.avoided.resolve();
     }
     if (message.opened ?? message.response) this.throttle.recordAnswer(message.id);
+    if (message.appendResult ?? message.page) this.recordEdit();
     if (message.appendResult) this.transfer.recordAppendResult();
     if (message.inProgress) return this.transfer.recordProgress();
     if (message.pong) return this.handlePong(message.pong);
@@ -249,10 +264,11 @@ export class Connection {
     this.handlers.get(message.id)?.handleMessage(message);
   }
 
-  private handlePong({ nonce, keepaliveMs }: protocol.Pong): void {
+  private handlePong({ nonce, keepaliveMs, reconnectSpreadMs }: protocol.Pong): void {
     // The node is still reading what the client has sent.
     if (nonce === 0) return this.transfer.recordProgress();
     this.liveness?.setKeepaliveInterval(isPageHidden() || this.onStandbyWarning ? 0 : keepaliveMs);
+    this.reconnectSpreadMs = reconnectSpreadMs ?? 0;
     this.pongs.get(nonce)?.resolve();
     this.pongs.delete(nonce);
   }

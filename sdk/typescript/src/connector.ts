@@ -173,9 +173,9 @@ export class Connector {
   ): Promise<Connection> {
     signal.throwIfAborted();
     if (unstableCount > MAX_UNSTABLE_COUNT) await sleep(backoff.takeDelayMs(), signal);
-    else if (failed.wasIdle && !this.isAwaited()) await this.delayIdleReconnect();
-    standby.requestWarning();
+    else if (failed.wasIdle && !this.isAwaited()) await this.delayIdleReconnect(failed);
     const plan = this.ranking.planFailover(failed, failed.closeReason!.code);
+    plan.standbyAnswer = standby.requestWarning();
     // A site that accepts connections and then drops them must not hold the client.
     if (unstableCount > 1) plan.preference = undefined;
     return this.dialWithRetries(plan, signal);
@@ -187,9 +187,10 @@ export class Connector {
     return [...this.waiters.values()].includes(true) || editors.some((e) => e.hasPendingEdits());
   }
 
-  private async delayIdleReconnect(): Promise<void> {
+  private async delayIdleReconnect(failed: Connection): Promise<void> {
     this.idleDelay = new AbortController();
-    await sleep(Math.random() * MAX_IDLE_RECONNECT_DELAY_MS, this.idleDelay.signal).catch(() => {});
+    const spreadMs = Math.max(MAX_IDLE_RECONNECT_DELAY_MS, failed.getYieldMs());
+    await sleep(Math.random() * spreadMs, this.idleDelay.signal).catch(() => {});
   }
 
   /** A change of the network abandons the attempts in progress, and their backoff. */

@@ -70,8 +70,7 @@ export class DialRace {
   /** Returns the winner, and closes all other attempts. Rejects only if `signal` aborts. */
   async run(signal: AbortSignal): Promise<Connection> {
     signal.throwIfAborted();
-    this.runPasses().catch(() => {});
-    if (this.plan.preference) this.retryPreferredSite(this.plan.preference).catch(() => {});
+    this.startDials().catch(() => {});
     try {
       const connection = await raceAbort(this.winner.promise, signal);
       this.attempts.connections.delete(connection);
@@ -80,6 +79,15 @@ export class DialRace {
       this.controller.abort();
       for (const connection of this.attempts.connections.keys()) connection.close();
     }
+  }
+
+  private async startDials(): Promise<void> {
+    const { preference, standbyAnswer } = this.plan;
+    if (standbyAnswer) {
+      if (preference) void this.dialPreferredSite(preference, DIAL_TIMEOUT_MS);
+      await raceAbort(standbyAnswer, this.signal);
+    }
+    await Promise.all([this.runPasses(), preference && this.retryPreferredSite(preference)]);
   }
 
   private async runPasses(): Promise<never> {

@@ -42,6 +42,8 @@ export interface DialPlan {
   /** The expected RTT of the first attempt, which delays the second. */
   firstRttMs?: number;
   preference?: Preference;
+  /** Until this resolves, only the preferred site is dialled: a crowd's abandoned handshakes would delay the standbys' answers. */
+  standbyAnswer?: Promise<void>;
 }
 
 /** Ranks the known nodes by distance and by their recent failures. */

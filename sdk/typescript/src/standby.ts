@@ -17,6 +17,10 @@ const MAX_DELAY_MS = 300_000;
 const DIAL_TIMEOUT_MS = 5000;
 /** A standby is closed within this time of becoming unneeded. One that lasts as long resets the backoff. */
 const REVIEW_INTERVAL_MS = 25_000;
+/** The standby's node has found a crash at most this long after the client. */
+const WARNING_LAG_MS = 100;
+/** Its answer to a crowd may take this long. */
+const ANSWER_TIMEOUT_MS = 2000;
 const WARNING_LIFETIME_MS = 2000;
 /** An isolated node still answers pings when its neighbour calls it failed, and answers "site_isolated" a little later. */
 const ISOLATION_CHECK_DELAYS_MS = [80, 160];
@@ -62,9 +66,18 @@ export class StandbyKeeper {
     this.spare = undefined;
   }
 
-  /** Precedes the dials that replace a lost primary. If its node has failed, the standby says so within an RTT. */
-  requestWarning(): void {
-    if (!this.successor && !this.spare?.closeReason) this.spare?.reportPrimarySilence(0);
+  /**
+   * Precedes the dials that replace a lost primary. If its node has failed, the standby says so and takes over.
+   * The result resolves when that is no longer expected, and is undefined if there is no standby to ask.
+   */
+  requestWarning(): Promise<void> | undefined {
+    const { spare } = this;
+    if (this.successor || !spare || spare.closeReason) return undefined;
+    spare.reportPrimarySilence(0);
+    const { signal } = this.controller;
+    return Promise.race([spare.measureRtt(), sleep(ANSWER_TIMEOUT_MS, signal)])
+      .then(() => sleep(WARNING_LAG_MS, signal))
+      .catch(() => {});
   }
 
   private async keepSpare(): Promise<never> {

@@ -45,6 +45,8 @@ export class FollowingWebSocket {
   /** Between two nodes this is undefined or connecting, while `readyState` stays OPEN: Hocuspocus would queue its messages. */
   private socket?: WebSocket;
   private hasSocketOpened = false;
+  /** Set between two nodes while the client lets others reconnect first, until the provider sends an update. */
+  private isYielding = false;
   private readonly isHocuspocus: boolean;
   private handshakeTimer?: ReturnType<typeof setTimeout>;
   private gapTimer?: ReturnType<typeof setTimeout>;
@@ -78,21 +80,30 @@ export class FollowingWebSocket {
     this.addEventListener(type, null);
   }
 
-  /** This class sees no acks, so any update may be pending while there is no node. */
+  /** This class sees no acks, so any recent update may be pending while there is no node. */
   hasPendingEdits(): boolean {
-    return this.socket?.readyState !== this.OPEN;
+    return !(this.socket && this.hasSocketOpened) && !this.isYielding;
   }
 
   /** Drops `data` between two nodes. */
   send(data: Uint8Array<ArrayBuffer>): void {
-    if (this.socket?.readyState !== this.OPEN) return;
-    this.socket.send(data);
-    if (this.isHocuspocus || data[0] === SYNC_MESSAGE_TYPE)
-      this.connector.connection?.liveness!.checkAfterSend();
+    const isOpen = this.socket?.readyState === this.OPEN;
+    if (isOpen) this.socket!.send(data);
+    if (!this.recordUpdate(data)) return;
+    if (isOpen) return this.connector.connection?.liveness!.checkAfterSend();
+    this.isYielding = false;
+    this.connector.expediteReconnect();
   }
 
   close(): void {
     this.finish({ code: 1000, reason: "" });
+  }
+
+  /** Reports whether the message `data` may carry an update. */
+  private recordUpdate(data: Uint8Array): boolean {
+    const isUpdate = this.isHocuspocus || data[0] === SYNC_MESSAGE_TYPE;
+    if (isUpdate) this.connector.connection?.recordEdit();
+    return isUpdate;
   }
 
   private finish(status: CloseStatus): void {
@@ -116,8 +127,11 @@ export class FollowingWebSocket {
         continue;
       }
       if (status && isRefusal(status)) return status;
+      const yieldMs = this.hasSocketOpened ? connection.getYieldMs() : 0;
+      this.isYielding = yieldMs > 0;
       if (this.readyState === this.OPEN) {
-        this.gapTimer ??= setTimeout(() => this.finish(status ?? ABNORMAL_CLOSE), MAX_GAP_MS);
+        const gapMs = MAX_GAP_MS + yieldMs;
+        this.gapTimer ??= setTimeout(() => this.finish(status ?? ABNORMAL_CLOSE), gapMs);
       }
       // The client's own connection may be about to end for the same reason.
       await raceAbort(connection.measureRtt(), this.controller.signal);
@@ -134,8 +148,8 @@ export class FollowingWebSocket {
   private async waitForNode(): Promise<Connection> {
     const { connector, controller } = this;
     for (;;) {
-      connector.expediteReconnect();
-      const connection = await connector.waitConnected(controller.signal);
+      if (!this.isYielding) connector.expediteReconnect();
+      const connection = await connector.waitConnected(controller.signal, !this.isYielding);
       controller.signal.throwIfAborted();
       if (!connector.locator?.isDistantSeed(connection)) return connection;
       await sleep(SEARCH_POLL_INTERVAL_MS, controller.signal);
@@ -153,7 +167,10 @@ export class FollowingWebSocket {
     this.hasSocketOpened = false;
     socket.binaryType = "arraybuffer";
     socket.onerror = () => {}; // A close follows.
-    socket.onmessage = (event) => this.onmessage?.(event);
+    socket.onmessage = (event) => {
+      this.recordUpdate(new Uint8Array(event.data as ArrayBuffer));
+      this.onmessage?.(event);
+    };
     socket.onopen = (event) => {
       clearTimeout(this.handshakeTimer);
       clearTimeout(this.gapTimer);

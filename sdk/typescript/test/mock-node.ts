@@ -20,6 +20,8 @@ export class MockNode {
   /** Returns the answers to a message other than Ping. */
   answerMessage: (message: protocol.ClientMessage) => Partial<protocol.ServerMessage>[] = () => [];
   isLoaded = false;
+  reconnectSpreadMs?: number;
+  acceptsStandby?: boolean;
   readonly opens: protocol.Open[] = [];
   private readonly httpServer = createServer((_, response) =>
     response.writeHead(200, { "Access-Control-Allow-Origin": "*" }).end(),
@@ -28,9 +30,11 @@ export class MockNode {
 
   private constructor(
     readonly name: string,
-    readonly pongDelayMs: number,
+    public pongDelayMs: number,
   ) {
-    this.server.on("connection", (socket) => this.handleConnection(socket));
+    this.server.on("connection", (socket, { url }) => {
+      if (!url!.startsWith("/yjs/")) this.handleConnection(socket);
+    });
   }
 
   /** Starts a node that stops when the current test ends. */
@@ -50,14 +54,15 @@ export class MockNode {
   private handleConnection(socket: WebSocket): void {
     const send = (...messages: protocol.ServerMessage[]) =>
       socket.send(protocol.ServerFrame.encode({ messages }).finish());
-    const { name, sites, isLoaded } = this;
-    const hello = { site: name, node: name, sites, limits: LIMITS, isLoaded };
+    const { name, sites, isLoaded, acceptsStandby } = this;
+    const hello = { site: name, node: name, sites, limits: LIMITS, isLoaded, acceptsStandby };
     // A search estimates RTTs from handshakes, so a distant node's must be slow too.
     setTimeout(() => send({ id: 0, hello }), 2 * this.pongDelayMs);
     socket.on("message", (data: Buffer) => {
       for (const message of protocol.ClientFrame.decode(data).messages) {
         if (message.open) this.opens.push(message.open);
-        const pong = message.ping && { ...message.ping, keepaliveMs: 0 };
+        const { reconnectSpreadMs } = this;
+        const pong = message.ping && { ...message.ping, keepaliveMs: 0, reconnectSpreadMs };
         if (pong) setTimeout(() => send({ id: 0, pong }), this.pongDelayMs);
         else send(...this.answerMessage(message).map((answer) => ({ id: message.id, ...answer })));
       }

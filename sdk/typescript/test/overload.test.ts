@@ -130,6 +130,55 @@ test("a client leaves a node that refuses the socket of its y-websocket provider
   await expect.poll(() => client.endpoint?.site).toBe("london");
 });
 
+test("a quiet client of a crowded node delays its reconnect until it has an edit", async () => {
+  const { node, client, session, send } = await openSession();
+  const reconnectSpreadMs = (node.reconnectSpreadMs = 2 ** 30);
+  send({ id: 0, pong: { nonce: 1, keepaliveMs: 0, reconnectSpreadMs } });
+  for (const socket of node.server.clients) socket.close();
+  await expect.poll(() => client.endpoint).toBeUndefined();
+  await new Promise((resolve) => setTimeout(resolve, 2 * OBSERVATION_MS));
+  expect(node.server.clients.size).toBe(0);
+  session.submit(Uint8Array.of(1));
+  await expect.poll(() => client.endpoint?.site).toBe("paris");
+});
+
+test("a quiet y-websocket provider of a crowded node stays open, and reconnects at its next update", async () => {
+  const { node, client, send } = await openSession();
+  const [connection] = node.server.clients;
+  const reconnectSpreadMs = (node.reconnectSpreadMs = 2 ** 30);
+  send({ id: 0, pong: { nonce: 1, keepaliveMs: 0, reconnectSpreadMs } });
+  const socket = new (client.createYjsWebSocketClass())("ws://ignored/yjs/notes");
+  await new Promise((resolve) => (socket.onopen = resolve));
+  const [, providerSocket] = node.server.clients;
+  connection!.terminate();
+  providerSocket!.terminate();
+  await new Promise((resolve) => setTimeout(resolve, 3 * OBSERVATION_MS));
+  expect([node.server.clients.size, socket.readyState]).toEqual([0, socket.OPEN]);
+  const reopened = new Promise((resolve) => (socket.onopen = resolve));
+  socket.send(Uint8Array.of(0, 2, 0));
+  await reopened;
+});
+
+test("a client that has lost its node dials no other site while its standby is slow", async () => {
+  const [node, neighbour] = [await MockNode.start("paris"), await MockNode.start("london")];
+  node.answerMessage = () => [{ opened: OPENED }];
+  node.acceptsStandby = neighbour.acceptsStandby = true;
+  const client = createClient({ sites: [node.describeSite(), neighbour.describeSite()] });
+  client.open("notes", { skipHistory: true });
+  const received: protocol.ClientMessage[] = [];
+  neighbour.answerMessage = (message) => (received.push(message), []);
+  await expect.poll(() => received.some(({ standby }) => standby)).toBe(true);
+  let dialCount = 0;
+  neighbour.server.on("connection", () => dialCount++);
+  neighbour.pongDelayMs = 2 * OBSERVATION_MS;
+  node.server.options.verifyClient = () => false;
+  for (const socket of node.server.clients) socket.terminate();
+  await expect.poll(() => received.some((message) => message.primarySilenceMs === 0)).toBe(true);
+  await new Promise((resolve) => setTimeout(resolve, OBSERVATION_MS));
+  expect(dialCount).toBe(0);
+  await expect.poll(() => client.endpoint?.site).toBe("london");
+});
+
 test("an edit carries the seq that its session knew, and already_applied confirms it", async () => {
   const { client, session, received, send } = await openSession();
   const ack = session.append(new Uint8Array());

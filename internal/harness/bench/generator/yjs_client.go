@@ -162,6 +162,9 @@ func (c *yjsClient) handleMessage(messageType yjs.MessageType, payload []byte, n
 		c.socket.sendMessage(yjs.MessageSyncStep2, c.writer.EncodeFrom(vector[c.writer.ID]))
 		return err
 	case yjs.MessageSyncStep2, yjs.MessageUpdate:
+		if path := c.member.connection; !path.isPlainYjs {
+			path.getClient().ReportEdit()
+		}
 		c.reader.RecordUpdate(payload, func(client, start, end uint64) { c.handleText(client, start, end, now) })
 		if messageType == yjs.MessageSyncStep2 && !c.isSynced {
 			c.isSynced = true

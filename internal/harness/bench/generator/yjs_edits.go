@@ -42,7 +42,7 @@ func (c *yjsClient) submitEdit(data []byte, scheduled time.Duration) {
 	update := c.writer.RecordSubmit(convertToText(data), c.member.document.random.IntN(replacementOdds) == 0)
 	c.edits = append(c.edits, yjsEdit{c.writer.Clock(), scheduled})
 	c.socket.sendMessage(yjs.MessageUpdate, update)
-	if path := c.member.connection; c.socket != nil && !path.isPlainYjs {
+	if path := c.member.connection; path != nil && !path.isPlainYjs {
 		path.getClient().CheckNode()
 	}
 }

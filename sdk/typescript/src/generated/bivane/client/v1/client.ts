@@ -821,6 +821,11 @@ export interface Pong {
   nonce: number;
   /** Until its next Pong, the client may ping after this much silence although it awaits nothing. 0 means 10 s. */
   keepaliveMs: number;
+  /**
+   * About the time that another site needs to take over all clients of this node. After losing the connection, a client that has
+   * sent or received no edit for 10 s waits a random part of it, so that the others go first. It is absent at a node with few clients.
+   */
+  reconnectSpreadMs?: number | undefined;
 }
 
 /**
@@ -5227,7 +5232,7 @@ export const Ping: MessageFns<Ping> = {
 };
 
 function createBasePong(): Pong {
-  return { nonce: 0, keepaliveMs: 0 };
+  return { nonce: 0, keepaliveMs: 0, reconnectSpreadMs: undefined };
 }
 
 export const Pong: MessageFns<Pong> = {
@@ -5237,6 +5242,9 @@ export const Pong: MessageFns<Pong> = {
     }
     if (message.keepaliveMs !== 0) {
       writer.uint32(16).uint32(message.keepaliveMs);
+    }
+    if (message.reconnectSpreadMs !== undefined) {
+      writer.uint32(24).uint32(message.reconnectSpreadMs);
     }
     return writer;
   },
@@ -5268,6 +5276,14 @@ export const Pong: MessageFns<Pong> = {
             }
 
             message.keepaliveMs = reader.uint32();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.reconnectSpreadMs = reader.uint32();
             continue;
           }
         }
