@@ -213,11 +213,12 @@ func (s *survey) handleReport(asked *answer, report *wire.Report, version fenceV
 	if report != nil && s.phase != phaseEnded {
 		s.phase = phaseQuerying
 	}
-	if s.isFull() && s.engine.Catalog().IsRecovering(s.state) && report.GetLastIndex() > s.last.Index {
-		s.engine.MarkBehind(s.key, s.state.ReplicaId, report.LastIndex)
-	}
 	s.membership.LazyState().MergeEntries(report.GetShardIndex())
 	s.learnRecord(report.GetRecord(), report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_REMOVED)
+	// A replica that the record has removed has nothing to catch up on.
+	if catalog := s.engine.Catalog(); s.isFull() && catalog.IsRecovering(s.state) && report.GetLastIndex() > s.last.Index && catalog.HasState(s.key) {
+		s.engine.MarkBehind(s.key, s.state.ReplicaId, report.LastIndex)
+	}
 	s.advanceSurvey()
 }
 

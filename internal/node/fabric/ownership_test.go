@@ -305,6 +305,20 @@ func (c *cluster) takeCensus(node *world.Node) (census repair.Census) {
 	return census
 }
 
+func TestReplicaThatWasReplacedDuringAnOutageDoesNotCountAsBehind(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	replaced := c.listRankedReplicas()[2]
+	replaced.Crash()
+	c.appendEdits(0, 2, "b")
+	c.RunFor(time.Minute)
+	replaced.Start()
+	engine, key := getFabric(replaced).Engine(), location.DocumentKey(documentID)
+	require.True(t, c.RunUntil(10*time.Second, func() bool { return !engine.Catalog().HasState(key) && engine.Statistics().RecoveringReplicas == 0 }))
+	c.RunFor(time.Second)
+	require.Zero(t, engine.CountReplicasBehind())
+}
+
 func TestFollowerIsNeededWhileAnotherAwaitsItsState(t *testing.T) {
 	for _, hasRestarted := range []bool{true, false} {
 		t.Run(fmt.Sprint("hasRestarted=", hasRestarted), func(t *testing.T) {
