@@ -94,7 +94,8 @@ func (w *logWriter) appendCommit(target segment, records []byte, syncID uint64, 
 // takeBuffer requires mutex.
 func (w *logWriter) takeBuffer() (buffer []byte) {
 	if last := len(w.spareBuffers) - 1; last >= 0 {
-		buffer, w.spareBuffers = w.spareBuffers[last], slices.Delete(w.spareBuffers, last, last+1)
+		buffer = w.spareBuffers[last]
+		w.spareBuffers = slices.Delete(w.spareBuffers, last, last+1)
 	}
 	return buffer
 }
