@@ -39,7 +39,7 @@ type Catalog struct {
 	cache     stateCache
 	index     placementIndex
 	marks     recoveryMarks
-	pointers  pointerFilter
+	pointers  *SparseTable
 	// dormantGroupIDs has the groups of the dormant replicas by key.
 	dormantGroupIDs map[string][]uint64
 	// inactive has the Quarantined and the Unregistered replicas by key.
@@ -61,7 +61,7 @@ func Open(env *host.Environment, links *link.Manager) *Catalog {
 	c.loadInactive(Unregistered)
 	c.loadInactive(Quarantined)
 	c.loadDormant()
-	c.loadPointerFilter()
+	c.pointers = OpenSparseTable(env.Disk, Forwarding.Table())
 	c.loadEntries()
 	c.loadMarks()
 	return c
@@ -134,7 +134,7 @@ func (c *Catalog) FindRecord(key string) *wire.Record {
 }
 
 func (c *Catalog) decodeEntry(e *entry) *wire.ReplicaState {
-	state := c.nodes.decodeCompact(e.data[e.keyLength:])
+	state := c.nodes.decodeCompact(c.getCompactState(e))
 	c.applyMark(e, state)
 	return state
 }
@@ -220,14 +220,18 @@ func (c *Catalog) storeState(key string, state *wire.ReplicaState) {
 
 func (c *Catalog) writeEntry(key string, state *wire.ReplicaState) *entry {
 	c.encodeBuffer = disk.AppendEncoded(c.encodeBuffer[:0], state)
-	stored := c.encodeBuffer
-	written := c.setEntry(key, stored)
-	c.indexEntry(written, state)
+	written := c.setEntry(key, c.encodeBuffer)
+	c.writeEncoded(written, key, state, c.encodeBuffer)
+	return written
+}
+
+// writeEncoded stores state, whose stored form is stored, and updates all of e but its data.
+func (c *Catalog) writeEncoded(e *entry, key string, state *wire.ReplicaState, stored []byte) {
+	c.indexEntry(e, state)
 	c.env.Disk.Set(Active.Table().Key(key), stored)
 	if c.OnWrite != nil {
 		c.OnWrite(key, state)
 	}
-	return written
 }
 
 // MarkRecovered is WriteState for a replica that takes part in its group from now on.

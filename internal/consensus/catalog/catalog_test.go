@@ -439,3 +439,30 @@ func TestCatalogOfSeveralBatchesOpensWhole(t *testing.T) {
 		require.EqualValues(t, index, reopened.FindState(fmt.Sprint(index)).Term)
 	}
 }
+
+func TestReadersSeeEachWriteOfAClaim(t *testing.T) {
+	const key = "claimed"
+	readers := map[string]func(f fixture) *wire.ReplicaState{
+		"lookup": func(f fixture) *wire.ReplicaState { return f.FindState(key) },
+		"lookup after the revocation": func(f fixture) *wire.ReplicaState {
+			f.RevokeClaim(key)
+			return f.FindState(key)
+		},
+		"sweep": func(f fixture) *wire.ReplicaState {
+			sweep := f.NewSweep(1, nil)
+			sweep.BorrowStates()
+			return sweep.findState(key)
+		},
+		"restart": func(f fixture) *wire.ReplicaState { return f.reopen().FindState(key) },
+	}
+	for name, read := range readers {
+		f := newFixture()
+		f.CreateState(key, newState(0, 1, 2))
+		claim := f.ClaimCreated(key, newState(0, 1, 2))
+		for term := uint64(1); term <= 3 && !claim.IsRevoked; term++ {
+			claim.State.Term, claim.State.Record.Configuration = term, newConfiguration(0, 1, 2+int(term))
+			f.WriteClaimed(key, claim)
+			require.Equal(t, disk.Encode(claim.State), disk.Encode(read(f)), name)
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/bivane/fabric/internal/format/wire"
+import (
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
+)
 
 // Claim lets its holder change a closed replica over several turns without loading it. It blocks nothing: any other write,
 // a load or a deletion of the replica revokes it, and the holder then stops. So does an answer to a peer's survey or fingerprint,
@@ -11,6 +14,8 @@ type Claim struct {
 	// Hash is that of the replica's fingerprint when it was claimed.
 	Hash      uint64
 	IsRevoked bool
+	// stored is empty unless it is a newer stored form of the state than the entry's data. A claim has several writes, and seldom a reader.
+	stored []byte
 }
 
 // ClaimState returns a claim on the replica of key. It returns nil unless that is closed, has a fingerprint, has recovered and is unclaimed.
@@ -43,12 +48,30 @@ func (c *Catalog) IsClaimed(key string) bool { return c.claims[key] != nil }
 
 // WriteClaimed stores the state of the valid claim on key.
 func (c *Catalog) WriteClaimed(key string, claim *Claim) {
-	c.writeEntry(key, claim.State).state = nil
+	claim.stored = disk.AppendEncoded(claim.stored[:0], claim.State)
+	written := c.entries.findEntry(key)
+	written.state = nil
+	c.writeEncoded(written, key, claim.State, claim.stored)
+}
+
+// updateData brings the data of the entry of key up to date with the writes of claim, which may be nil.
+func (c *Catalog) updateData(key string, claim *Claim) {
+	if claim != nil && len(claim.stored) > 0 {
+		c.setEntry(key, claim.stored)
+		claim.stored = claim.stored[:0]
+	}
+}
+
+// getCompactState returns the compact form of the stored state of e.
+func (c *Catalog) getCompactState(e *entry) string {
+	c.updateData(e.getKey(), c.claims[e.getKey()])
+	return e.data[e.keyLength:]
 }
 
 // RevokeClaim ends the claim on the replica of key, if there is one.
 func (c *Catalog) RevokeClaim(key string) {
 	if claim := c.claims[key]; claim != nil {
+		c.updateData(key, claim)
 		claim.IsRevoked = true
 		if delete(c.claims, key); len(c.claims) == 0 {
 			c.claims = nil

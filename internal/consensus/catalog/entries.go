@@ -15,7 +15,7 @@ import (
 type entry struct {
 	// position and hash are the fingerprint.
 	position, hash uint64
-	// data is the key, followed by the compact form of the state.
+	// data is the key, followed by the compact form of the state. getCompactState reads that, because it is stale during a claim.
 	data      string
 	placement *Placement
 	// state is the decoded state while it is pinned or cached, and otherwise nil. A map would cost each message further cache misses.

@@ -77,7 +77,7 @@ func (s *Sweep) findState(key string) *wire.ReplicaState {
 		return found.state
 	}
 	*s.borrowed = stateBlock{}
-	state := c.nodes.decodeInto(s.borrowed, found.data[found.keyLength:])
+	state := c.nodes.decodeInto(s.borrowed, c.getCompactState(found))
 	c.applyMark(found, state)
 	return state
 }

@@ -62,6 +62,7 @@ func (e *Engine) openCatalog() {
 		e.env.Disk.AcknowledgeDamage(len(ranges))
 	}
 	e.catalog = catalog.Open(e.env, e.links)
+	e.copies = catalog.OpenSparseTable(e.env.Disk, disk.TableRetainedCopy)
 	e.damage = damageScan{engine: e, acknowledged: slices.Clone(ranges)}
 	e.damage.sweep = e.catalog.NewSweep(1, &e.damage)
 	e.unregistered = newUnregisteredReplicas(e)

@@ -97,6 +97,8 @@ type Engine struct {
 	handler  Handler
 	registry Registry
 	catalog  *catalog.Catalog
+	// copies has the retained copies.
+	copies *catalog.SparseTable
 
 	replicas map[string]*Replica
 	// loaded holds the same replicas in a deterministic order.

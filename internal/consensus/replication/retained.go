@@ -33,22 +33,22 @@ func (e *Engine) retainOrRelease(key string, state *wire.ReplicaState, replica *
 	// The next replica will have the same storage ID.
 	e.tails.forgetTail(state)
 	logStore{e.env.Disk, id}.deleteEntries(retained.LastIndex+1, math.MaxUint64)
-	e.env.Disk.Set(disk.TableRetainedCopy.Key(key), disk.Encode(retained))
+	e.copies.Set(key, disk.Encode(retained))
 }
 
 // takeCopy returns the retained copy of key, or nil. The caller becomes responsible for its storage.
 func (e *Engine) takeCopy(key string) *wire.RetainedCopy {
-	value, found := e.env.Disk.Get(disk.TableRetainedCopy.Key(key))
+	value, found := e.copies.Get(key)
 	if !found {
 		return nil
 	}
-	e.env.Disk.Delete(disk.TableRetainedCopy.Key(key))
+	e.copies.Delete(key)
 	return disk.Decode[wire.RetainedCopy](value)
 }
 
 // InspectCopy runs inspect on the values of the retained copy of key, if there is one. Damage ends that early.
 func (e *Engine) InspectCopy(key string, inspect func(Values)) {
-	if value, found := e.env.Disk.Get(disk.TableRetainedCopy.Key(key)); found {
+	if value, found := e.copies.Get(key); found {
 		id := storageID(disk.Decode[wire.RetainedCopy](value).StorageId)
 		id.catchDamage(func() { inspect(Values{store: e.env.Disk, id: id}) })
 	}
