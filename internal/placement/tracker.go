@@ -95,8 +95,11 @@ func (p *Placer) HandleEdits(replica *replication.Replica, entrySite string, edi
 		return
 	}
 	t.editCount += len(edits.Edits)
+	if edits.NeedsHead && t.editCount == len(edits.Edits) {
+		return // One of many writers, whose session subscribes if it lasts.
+	}
 	switch hasChanged := t.recordEdits(entrySite, edits, p.env.Clock.Now()); {
-	case t.isTooBriefToMove():
+	case t.hasOnlyLocalOpen():
 	case hasChanged:
 		t.timer.RunWithin(0)
 	case t.isStable:
@@ -124,21 +127,18 @@ func (p *Placer) HandleEditorChange(replica *replication.Replica) {
 		reports[e] = report
 	})
 	for _, e := range t.entries {
-		if t.setEditors(e, reports[e], p.env.Clock.Now()) && !t.isTooBriefToMove() {
+		if t.setEditors(e, reports[e], p.env.Clock.Now()) && !t.hasOnlyLocalOpen() {
 			t.timer.RunWithin(0)
 		}
 	}
 }
 
-// isTooBriefToMove reports whether the document has had at most one edit, and no session at another site. That justifies no
+// hasOnlyLocalOpen reports whether the document has had at most one edit, and no editor at another site. That justifies no
 // move, and many opens end with it, so it needs no review.
-func (t *tracker) isTooBriefToMove() bool {
+func (t *tracker) hasOnlyLocalOpen() bool {
 	p := t.placer
-	if t.editCount > 1 || len(t.entries) != 1 || !p.followsEditors() || p.overlay.LocalSite().HasImpairedNode() {
-		return false
-	}
-	only := t.entries[0]
-	return only.site == p.env.Self.Site || !only.hasSessions() && only.requestCount == 1
+	return t.editCount <= 1 && len(t.entries) == 1 && t.entries[0].site == p.env.Self.Site && p.followsEditors() &&
+		!p.overlay.LocalSite().HasImpairedNode()
 }
 
 // HandleEditorLoss notes that a link failure is about to end the subscription of site.
