@@ -17,8 +17,8 @@ import (
 // Most open documents are idle, so an owner that stays open for its subscribers lets its followers close in the same way.
 
 const (
-	// maxQueuedNoticeCount notices take about 30 MB.
-	maxQueuedNoticeCount       = 128 << 10
+	// maxQueuedNoticeCount notices take about 50 MB.
+	maxQueuedNoticeCount       = 256 << 10
 	noticesPerStep, noticeCost = 32, 15 * time.Microsecond
 )
 
@@ -92,7 +92,8 @@ type queuedNotice struct {
 
 // addNotice takes a notice for a replica that is not loaded.
 func (q *noticeQueue) addNotice(from *link.Peer, key string, notice *wire.Signal) {
-	if !q.engine.catalog.HasTail(key) || len(q.notices) >= maxQueuedNoticeCount {
+	// Behind others, a notice needs no lookup yet.
+	if len(q.notices) == 0 && !q.engine.catalog.HasTail(key) || len(q.notices) >= maxQueuedNoticeCount {
 		q.engine.applyNotice(from, key, notice)
 	} else if q.notices = append(q.notices, queuedNotice{from, key, notice}); len(q.notices) == 1 {
 		q.deferStep()

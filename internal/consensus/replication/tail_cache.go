@@ -16,7 +16,7 @@ const tailCacheLifetime = 2 * ownerIdleTimeout
 const (
 	maxTailSummaryCount = 32768
 	// maxCachedTailBytes bounds the cached entries.
-	maxCachedTailBytes = 32 << 20
+	maxCachedTailBytes = 48 << 20
 	// entryOverheadBytes approximates the memory of a decoded entry without its data.
 	entryOverheadBytes = 128
 )

@@ -178,11 +178,19 @@ func (a *arrival) sendResponse(response *wire.Response, record *wire.Record) {
 	response.ForwardCount = a.forwardCount
 	// Versions do not order two groups of one generation, and the router must see whose tombstone has answered.
 	isOtherTombstone := record.GetConfiguration().GetDeleted() && record.Configuration.GroupId != a.request.GroupId
-	if isOtherTombstone || location.VersionOf(record).IsAfter(a.getFollowedVersion()) {
+	if isOtherTombstone || location.VersionOf(record).IsAfter(a.getFollowedVersion()) && !a.isRecordUnneeded(response, record) {
 		response.Record = record
 	}
 	if found := response.Location; found != nil && found.Path[0] != a.from.Node().Site {
 		found.Path = append([]string{a.from.Node().Site}, found.Path...)
 	}
 	a.replyToSender(response)
+}
+
+// isRecordUnneeded reports whether response confirms the open of a writer that has come straight to this owner, and record
+// differs only in its epoch from the one that it followed. If the writer stays, its read gets the record.
+func (a *arrival) isRecordUnneeded(response *wire.Response, record *wire.Record) bool {
+	version := location.VersionOf(record)
+	version.Epoch = a.request.Epoch
+	return a.request.GetAppend() != nil && response.Page != nil && a.forwardCount == 0 && version == a.getFollowedVersion()
 }

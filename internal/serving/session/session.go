@@ -84,15 +84,15 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 		m.env.Clock.AfterFunc(provisionalPeriod, opened.endProvisionalPeriod)
 	}
 	m.sessionCount++
-	opened.startReadTimer(options.Elapsed)
-	switch {
-	case m.shouldConfirmByCommit(&options):
+	if m.shouldConfirmByCommit(&options) {
 		opened.awaitFirstAppend()
-	case options.HasEdits && options.SuspectedSite == "" && m.env.Admission.IsBusy():
-		opened.deferFirstRead()
-	default:
-		opened.catchUp()
+		return opened
 	}
+	opened.startReadTimer(options.Elapsed)
+	if options.HasEdits && options.SuspectedSite == "" && m.env.Admission.IsBusy() {
+		opened.deferFirstRead()
+	}
+	opened.catchUp()
 	return opened
 }
 

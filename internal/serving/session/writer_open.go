@@ -48,8 +48,9 @@ func (m *Manager) shouldConfirmByCommit(options *service.OpenOptions) bool {
 }
 
 func (s *session) awaitFirstAppend() {
-	s.isReading = true
-	s.writer = writerOpen{writerAwaitingAppend, s.feed.manager.env.Clock.AfterFunc(firstAppendTimeout, s.startWriterRead)}
+	clock := s.feed.manager.env.Clock
+	s.isReading, s.readStartedAt = true, clock.Now()-s.options.Elapsed
+	s.writer = writerOpen{writerAwaitingAppend, clock.AfterFunc(firstAppendTimeout, s.startWriterRead)}
 }
 
 // requestHead takes the first append of a writer, and returns the callback for its response.
@@ -59,14 +60,13 @@ func (s *session) requestHead(edits *wire.Append, done func(*wire.Response)) fun
 		return done
 	}
 	edits.NeedsHead, s.writer.phase = true, writerAwaitingCommit
-	s.writer.timer.Reset(timeouts.Request / 2)
+	s.writer.timer.Reset(max(0, timeouts.Request/2-s.options.Elapsed))
 	return func(response *wire.Response) {
 		head := response.Page
 		response.Page = nil
 		if s.writer.phase == writerAwaitingCommit && head != nil && checkHistory(s.options.HistoryID, &wire.Response{Page: head}) == nil {
 			s.writer.phase = writerConfirmed
 			s.writer.timer.Reset(subscriptionDelay)
-			s.stopReadTimer()
 			s.reportOpened(head, response)
 		} else {
 			s.expediteWriterRead()
@@ -84,6 +84,8 @@ func (s *session) expediteWriterRead() {
 }
 
 func (s *session) startWriterRead() {
-	s.writer = writerOpen{}
+	if s.writer = (writerOpen{}); !s.hasReportedOpen {
+		s.startReadTimer(s.feed.manager.env.Clock.Now() - s.readStartedAt)
+	}
 	s.queueFirstRead()
 }
