@@ -12,12 +12,24 @@ type Transport interface {
 	// IsBackground reports whether no client waits for the group. The followers then learn of each commit only with the
 	// next entry or the close, which saves each of them a message and a write.
 	IsBackground() bool
+	// HoldsFirstAppend reports whether a new leader leaves its first appends to Propose or SendFirstAppends, so that a
+	// waiting command can share them.
+	HoldsFirstAppend() bool
 }
 
 func (l *Leader) broadcastAppend(allowsEmpty bool) {
 	for index := range l.progressList {
 		l.sendAppend(&l.progressList[index], allowsEmpty)
 	}
+}
+
+// SendFirstAppends sends what Transport.HoldsFirstAppend has held back, unless Propose has. Unless announcesCommit
+// is set, the followers learn of the first commit only with the next entry or the close.
+func (l *Leader) SendFirstAppends(announcesCommit bool) {
+	if !announcesCommit {
+		l.announcedIndex = 0
+	}
+	l.broadcastAppend(false)
 }
 
 func (l *Leader) replicatesTo(recipient *Progress) bool {

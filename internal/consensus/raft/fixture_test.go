@@ -53,6 +53,8 @@ func (f *fixture) IsSaturated(uint64, int) bool { return f.isSaturated }
 
 func (*fixture) IsBackground() bool { return false }
 
+func (*fixture) HoldsFirstAppend() bool { return false }
+
 // finishStep plays a caller whose disk syncs at once, and returns the messages to send.
 func (f *fixture) finishStep() (messages []Message) {
 	for _, entry := range f.outbox.Entries {

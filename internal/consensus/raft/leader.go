@@ -29,7 +29,9 @@ func (c *Core) becomeLeader() {
 	leader := &Leader{core: c, isMoving: location.IsMoving(c.getConfiguration()), firstIndex: firstIndex, announcedIndex: firstIndex}
 	leader.progressList = leader.matchMembers(c.getConfiguration().Members, newProbingFlow(firstIndex))
 	c.role, c.leader, c.leaderID = RoleLeader, leader, c.state.ReplicaId
-	leader.appendEntry(&wire.Entry{})
+	if leader.appendLocally(&wire.Entry{}); !c.transport.HoldsFirstAppend() {
+		leader.broadcastAppend(false)
+	}
 }
 
 // CanSuspend reports whether the leader's log is synced and applied, as ResumeTerm requires.
@@ -71,13 +73,17 @@ func (l *Leader) Propose(command []byte) uint64 {
 // appendEntry sends entry while the leader syncs its own copy. That is safe because the leader counts
 // toward the quorum only after that sync, like any other voter.
 func (l *Leader) appendEntry(entry *wire.Entry) {
+	l.appendLocally(entry)
+	l.broadcastAppend(false)
+}
+
+func (l *Leader) appendLocally(entry *wire.Entry) {
 	c := l.core
 	c.assert(c.leader == l, "only the current leader appends")
 	entry.Term, entry.Index = c.state.Term, c.log.last.Index+1
 	c.appendEntries([]*wire.Entry{entry})
 	c.acknowledgeIndex(c.state.ReplicaId, entry.Index)
 	c.outbox.AwaitsResponses = true
-	l.broadcastAppend(false)
 }
 
 // HasPendingWork reports whether an entry or a read waits for a quorum.

@@ -83,6 +83,13 @@ func (c *Core) ForgetLeader() {
 	}
 }
 
+// LearnLeader notes that leaderID leads the current term, which the replica has forgotten if it was unloaded.
+func (c *Core) LearnLeader(leaderID uint64) {
+	if c.role == RoleFollower && c.leaderID == 0 {
+		c.leaderID = leaderID
+	}
+}
+
 // BecomeFollower ends the replica's campaign or leadership, if it has one.
 func (c *Core) BecomeFollower() {
 	if c.role == RoleLeader {

@@ -137,6 +137,7 @@ func (e *Engine) applyNotice(from *link.Peer, key string, notice *wire.Signal) {
 func (s *signaler) handleClose(notice *wire.Signal) {
 	r := s.replica
 	if !r.IsRecovering() && notice.Term == r.Term() && r.core.LearnCommit(raft.Position{Term: notice.CommitTerm, Index: notice.Commit}) {
+		r.core.LearnLeader(notice.From)
 		r.finishStep()
 	}
 	if r.isUnloaded {

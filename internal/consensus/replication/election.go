@@ -41,6 +41,8 @@ type election struct {
 	waiters   []func()
 	// earlyWaiterCount is the number of waiters that arrived before the leader's first entry was sent.
 	earlyWaiterCount int
+	// isFirstWaiterAppend is set if waiters starts with that of AwaitOwnerForAppend.
+	isFirstWaiterAppend bool
 	// awaitedOwnerTerm is the last term in which an attempt waited for the expected owner.
 	awaitedOwnerTerm uint64
 	// foundingTerm is a term that the replica may lead without votes, or 0. It is never stored.
@@ -250,17 +252,24 @@ func (e *election) resumeAttempt() {
 	}
 }
 
+// endIfUnneeded ends an attempt without waiters whose candidate has won.
+func (e *election) endIfUnneeded() {
+	if e.phase == electionDeferred && len(e.waiters) == 0 && e.awaitedID == e.replica.core.LeaderID() {
+		e.endAttempt()
+	}
+}
+
 // takeEarlyWaiters removes the waiters whose reads the leader's first commit has confirmed.
 func (e *election) takeEarlyWaiters() []func() {
 	early := e.waiters[:e.earlyWaiterCount]
-	e.waiters, e.earlyWaiterCount = e.waiters[e.earlyWaiterCount:], 0
+	e.waiters, e.earlyWaiterCount, e.isFirstWaiterAppend = e.waiters[e.earlyWaiterCount:], 0, false
 	return early
 }
 
 func (e *election) endAttempt() {
 	e.timer.Stop()
 	waiters := e.waiters
-	e.phase, e.waiters, e.earlyWaiterCount = electionIdle, nil, 0
+	e.phase, e.waiters, e.earlyWaiterCount, e.isFirstWaiterAppend = electionIdle, nil, 0, false
 	for _, done := range waiters {
 		done()
 	}

@@ -48,6 +48,7 @@ func (r *Replica) noteEntries(entries []*wire.Entry) {
 	if r.isNewFollower && slices.ContainsFunc(entries, isCommand) {
 		r.isNewFollower = false
 		if e := r.engine; e.shouldEvict() {
+			r.election.endIfUnneeded()
 			e.evictionQueue = append(e.evictionQueue, r)
 		}
 	}

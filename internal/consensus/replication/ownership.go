@@ -28,6 +28,7 @@ type leadership struct {
 	replica    *Replica
 	leader     *raft.Leader
 	phase      leadershipPhase
+	firstEdit  firstEditPhase
 	reads      readQueue
 	lastCommit lastCommit
 	// configurationDone is not nil from the proposal of the entry at configurationIndex until it has been called.
@@ -102,6 +103,9 @@ func (l *leadership) markChanged() {
 func (l *leadership) flushBatches() {
 	r := l.replica
 	if l.phase == leadershipElected {
+		if l.proposeFirstEdit(); !l.isCurrent() || r.isDamaged {
+			return
+		}
 		r.engine.lag.watchTransfers(r)
 		r.engine.handler.HandleLeaderChange(r)
 		return
@@ -146,6 +150,10 @@ func (l *leadership) reportStart() {
 	// The packages above use a leader's state machine freely, so its load must not fail there.
 	r.TryRead(func() { r.StateMachine() })
 	r.engine.handler.HandleElected(r.key, r.state)
+	if r.canShareFirstCommit() {
+		l.firstEdit = firstEditDue
+		r.ScheduleFlush()
+	}
 }
 
 func (l *leadership) startOwnership(previous *wire.Record) {
@@ -156,6 +164,9 @@ func (l *leadership) startOwnership(previous *wire.Record) {
 	l.markChanged()
 	r.engine.newOwners.addReplica(r)
 	r.engine.handler.HandleOwnershipStart(r, previous)
+	if l.firstEdit == firstEditServed && l.isCurrent() {
+		l.notifyApplied()
+	}
 
 	l.phase = leadershipConfirmed
 	for _, done := range r.election.takeEarlyWaiters() {
@@ -190,6 +201,7 @@ func (l *leadership) reportEnd() {
 		}
 	}
 	if l.phase == leadershipElected {
+		l.failFirstEdit()
 		return
 	}
 	r.engine.statistics.OwnedGroups--

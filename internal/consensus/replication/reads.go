@@ -18,7 +18,7 @@ func (r *Replica) ReplyWhenConfirmed(reply func(*wire.Response), build func() *w
 			reply(NewRedirect())
 		}
 	}
-	if !r.IsOwner() || r.leadership.phase == leadershipConfirmed {
+	if !r.IsOwner() && !r.HasFirstEdit() || r.leadership.phase == leadershipConfirmed {
 		done(r.IsOwner())
 		return
 	}

@@ -60,6 +60,9 @@ type ownedDocument struct {
 func newOwnedDocument(s *Scheduler, replica *replication.Replica, split *document.Split) *ownedDocument {
 	d := &ownedDocument{scheduler: s, replica: replica, split: split, residency: replica.Configuration().Residency}
 	d.timer, d.initialChangedIndex = s.env.Clock.NewTimer(d.startDueTasks), split.ChangedIndex()
+	if replica.HasFirstEdit() {
+		d.initialChangedIndex = 0 // The edit may be applied already.
+	}
 	for duty := range d.duties {
 		state := &d.duties[duty]
 		state.mark = split.GetMark(wire.Duty(duty))

@@ -24,7 +24,7 @@ func (a *arrival) serveOrForward() {
 			defer replica.Wake()
 		}
 	}
-	if replica != nil && replica.IsOwner() && !replica.Configuration().Deleted && !a.lacksQuorum(replica) {
+	if replica != nil && replica.CanServe() && !replica.Configuration().Deleted && !a.lacksQuorum(replica) {
 		replica.MarkServed()
 		a.service = timing.StartService(router.env)
 		request := a.request
@@ -61,7 +61,7 @@ func (a *arrival) serveOrForward() {
 		a.sendRedirect(record, true)
 	case replica != nil && !a.hasWaited:
 		a.hasWaited = true
-		replica.AwaitOwner(a.dispatchRequest)
+		replica.AwaitOwnerForRequest(a.request, a.dispatchRequest)
 	case record == nil && a.request.GroupId != 0:
 		// The node has lost its replica, so only another voter can help.
 		a.sendRedirect(nil, true)

@@ -103,10 +103,10 @@ func (l *localRequests) serveIfOwned(key string, pending *pendingRequest) bool {
 		l.serveRequest(replica, added)
 		return true
 	}
-	replica.AwaitOwner(func() {
+	replica.AwaitOwnerForRequest(added.request, func() {
 		switch {
 		case added.hasEnded:
-		case replica.IsOwner() && replica.IsInService():
+		case replica.CanServe() && replica.IsInService():
 			added.service = timing.StartService(router.env)
 			l.serveRequest(replica, added)
 		default:
