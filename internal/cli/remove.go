@@ -49,7 +49,10 @@ are rebuilt from the others. A removal cannot be undone, and the name cannot be 
 		if _, err := fmt.Fprintf(command.OutOrStdout(), "Removed %s %q.\n", kind, arguments[0]); err != nil || !*shouldWait {
 			return err
 		}
-		return followProgress(command, client, nil, describeRepairProgress)
+		if err = followProgress(command, client, nil, describeRepairProgress); err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), "Every split has all its replicas again.")
+		}
+		return err
 	}
 	return command
 }

@@ -18,6 +18,13 @@ silently give every node a new authority.
 
 In a test with 30 processes under load, on a busy machine, the longest ack was 10 ms during the renewal of all certificates, and 59 ms during the revocation of a node that owned documents.
 
+A later trial by hand, from the pages alone, renewed 30 nodes and revoked two under load: 29,462 acks, none lost, and the slowest took 170 ms. 103 variants of the inventory, the settings and `node.toml` gave no misreading.
+`--check` had accepted two listeners on one port, and a label's archive that was the common one.
+
+## The image
+
+The Containerfile has not been built, because its base image was not available. Buildah 1.28 parses it, and its context has every package of the binary.
+
 ## An interrupted backup
 
 An expired token or a restart of the node discarded everything that a backup had copied. The command now waits for a restart, but cannot get a new token.

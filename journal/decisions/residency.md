@@ -36,6 +36,9 @@ Placement followed the editors to any site. Nothing could keep a document in one
 As a check, a temporary patch sent every socket through a tunnel to its own node. The 37 tests with real Hocuspocus providers passed, and so did the Go tests of `gateway/yjs`, but for one that expects
 429 where a proxy answers 503.
 
+On four busy cores, with 48 real providers in America and Asia, a client synced in 0.64 to 1.4 s. When the node of their rooms was stopped, killed or paused, the longest delivery took 0.9, 1.3 and 1.9 s, and no
+client lacked an edit afterwards. 5,000 idle proxied sockets took about 33 KB and two goroutines each at both nodes, and 4% of a core. The first version checked each tunnel's peer by itself four times a second; those of one peer now share a check.
+
 A node asks for a document's label only once it knows that some document has a label which it lacks. A room that opens in the moment before that news ends when its first read shows the label,
 and its unstored updates stay in memory.
 

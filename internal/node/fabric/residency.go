@@ -41,17 +41,18 @@ func (f *Fabric) ListRoomHosts(label, documentID string) (nodes []*wire.Node) {
 
 // WatchRoomHost calls onFailure once node is unavailable, unless hasEnded has returned true.
 func (f *Fabric) WatchRoomHost(node *wire.Node, hasEnded func() bool, onFailure func(error)) {
-	_ = f.tunnels.startCheck(tunnelCheck{hasEnded: hasEnded, onFailure: onFailure, check: func() error {
+	_ = f.tunnels.addWatcher(tunnelKey{nodeName: node.Name}, func() error {
 		peer := f.links.GetPeer(node)
 		if peer.Probe(); !peer.IsAvailable() {
 			return errRoomHostFailed
 		}
 		return nil
-	}})
+	}, tunnelWatcher{hasEnded, onFailure})
 }
 
 // WatchMember calls onFailure once the node of handshake is not a member or is revoked, unless hasEnded has returned true.
 // It also returns the error if that is so already.
 func (f *Fabric) WatchMember(handshake host.Handshake, hasEnded func() bool, onFailure func(error)) error {
-	return f.tunnels.startCheck(tunnelCheck{hasEnded: hasEnded, onFailure: onFailure, check: func() error { return f.links.CheckMember(handshake) }})
+	key := tunnelKey{handshake.Node, handshake.Certificate}
+	return f.tunnels.addWatcher(key, func() error { return f.links.CheckMember(handshake) }, tunnelWatcher{hasEnded, onFailure})
 }

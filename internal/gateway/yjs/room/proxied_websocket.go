@@ -1,6 +1,7 @@
 package room
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/url"
@@ -12,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/yjs/proxy"
 	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // proxiedWebsocket is the socket.Receiver of a y-websocket client whose room is on another node. That node also watches the token.
@@ -47,7 +49,9 @@ func (c *connection) dialUpstream(r *http.Request, documentID string) (*proxy.Up
 	if proxy.IsProxied(r) {
 		return nil, problem.FromWire(NewForeignError(c.residency))
 	}
-	return c.handler.config.Proxy.Dial(r.Context(), proxy.Request{
+	ctx, cancel := context.WithDeadline(r.Context(), c.openedAt.Add(service.RequestTimeout))
+	defer cancel()
+	return c.handler.config.Proxy.Dial(ctx, proxy.Request{
 		Label: c.residency, DocumentID: documentID, BearerToken: auth.GetBearerToken(r),
 		URL: url.URL{Opaque: "/yjs/" + url.PathEscape(documentID), RawQuery: r.URL.RawQuery},
 	})
