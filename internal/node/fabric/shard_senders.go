@@ -13,7 +13,7 @@ import (
 // A forwarded request does not name its origin. Its first receiver has checked it, so it must come from a member of the shard.
 func (w wiring) checkShardSender(from *link.Peer, shardKey string, request *wire.Request) *wire.Response {
 	command, sender := request.GetShardCommand(), from.Node().Name
-	if from.IsSelf() || command.GetStop() == nil && !slices.ContainsFunc(command.GetUpdates(), w.needsMember) {
+	if from.IsSelf() || !w.env.ClusterVersion.IsFinalized() || command.GetStop() == nil && !slices.ContainsFunc(command.GetUpdates(), w.needsMember) {
 		return nil
 	}
 	if request.ForwardCount > 0 && !request.FromGateway {
