@@ -98,9 +98,10 @@ func TestMalformedHocuspocusMessageClosesItsSocket(t *testing.T) {
 
 func TestHocuspocusMessagesInAnyOrderLeaveNoRoomOpen(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
+	foreign, _ := f.startForeignGateway()
 	var clients sync.WaitGroup
-	for seed := range uint64(40) {
-		conn, random := f.dialHocuspocus(), rand.New(rand.NewPCG(seed, 0))
+	for seed := range uint64(80) {
+		conn, random := []*fixture{f, foreign}[seed%2].dialHocuspocus(), rand.New(rand.NewPCG(seed, 0))
 		clients.Go(func() {
 			for err := error(nil); err == nil; {
 				_, _, err = conn.Read(context.Background())
@@ -125,6 +126,7 @@ func TestHocuspocusMessagesInAnyOrderLeaveNoRoomOpen(t *testing.T) {
 	}
 	clients.Wait()
 	f.waitForRelease()
+	f.waitUntil("the upstreams have ended", func() bool { return foreign.getMetric("bivane_yjs_proxied_connections") == 0 })
 	require.NotZero(t, f.service.ReadAll("document-0").GetSeq())
 }
 
