@@ -13,10 +13,9 @@ import (
 const (
 	// maxCandidateSites bounds the sites that one race dials.
 	maxCandidateSites = 16
-	// maxIdleReconnectDelay spreads the reconnects of a failed site's clients that await no answer.
-	maxIdleReconnectDelay = 500 * time.Millisecond
-	// A Client is quiet after quietPeriod without an edit, and then uses Pong.reconnect_spread_ms if that is longer.
-	quietPeriod = 10 * time.Second
+	// A Client that awaits no answer delays its reconnect by up to Pong.reconnect_spread_ms, or by 1/activeSpreadDivisor of that
+	// within quietPeriod of an edit.
+	quietPeriod, activeSpreadDivisor = 10 * time.Second, 16
 	// stableLifetime is the age from which the failure of a connection adds no backoff.
 	stableLifetime = 2 * time.Second
 	// maxUnstableCount connections in a row may fail younger than that before the backoff starts.
@@ -177,11 +176,10 @@ func (c *Client) failConnection(conn *connection, cause error) {
 	if c.unstableCount > maxUnstableCount {
 		next.delay = getBackoff(c.unstableCount - maxUnstableCount)
 	} else if idle {
-		spread := maxIdleReconnectDelay
-		if next.isYielding = conn.reconnectSpread > spread && readClock()-c.editedAt >= quietPeriod; next.isYielding {
-			spread = conn.reconnectSpread
+		next.delay, next.urgent = rand.N(conn.reconnectSpread+1), make(chan struct{}, 1)
+		if next.isYielding = readClock()-c.editedAt >= quietPeriod; !next.isYielding {
+			next.delay /= activeSpreadDivisor
 		}
-		next.delay, next.urgent = rand.N(spread), make(chan struct{}, 1)
 	}
 	if delay := getOverloadDelay(cause); delay > 0 {
 		next.delay, next.urgent = max(next.delay, delay), nil

@@ -15,6 +15,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/socket"
 )
 
 // standbyFixture is a listener in Paris that has a standby in London, and would ping only after an hour.
@@ -259,6 +260,27 @@ func TestClientLeavesANodeThatHasRefusedAnotherConnection(t *testing.T) {
 	c.ReportRefusal(cluster.nodes["london"].URL)
 	c.ReportRefusal(cluster.nodes["paris"].URL)
 	waitForSite(t, connects, "london")
+}
+
+func TestClientDoesNotReturnToANodeThatHasNoRoomForItsProviders(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 10
+	cluster := startCluster(t, gateway.Config{Limits: socket.Limits{MaxConnections: maxConnections}}, "paris", "london")
+	for range maxConnections - 2 {
+		_, connects := cluster.newClient(client.Config{})
+		waitForSite(t, connects, "paris")
+	}
+	refusals := make(chan error, 1)
+	c, connects := cluster.newClient(client.Config{ReturnInterval: 20 * time.Millisecond, OnDialError: func(err error) {
+		select {
+		case refusals <- err:
+		default:
+		}
+	}})
+	waitForSite(t, connects, "paris")
+	c.ReportRefusal(cluster.nodes["paris"].URL)
+	waitForSite(t, connects, "london")
+	require.ErrorContains(t, receiveValue(t, refusals), "nearly full")
 }
 
 func TestClientReturnsOnlyToANodeThatHasRecovered(t *testing.T) {

@@ -201,11 +201,11 @@ func TestPongOfACrowdedNodeSpreadsTheReconnects(t *testing.T) {
 	s := f.dialSocket()
 	s.sendMessages(`ping {nonce: 1}`)
 	require.Nil(t, s.readMessage().GetPong().ReconnectSpreadMs)
-	for range 500 {
+	for range 100 {
 		f.dialSocket()
 	}
 	s.sendMessages(`ping {nonce: 2}`)
-	require.EqualValues(t, 501, s.readMessage().GetPong().GetReconnectSpreadMs())
+	require.EqualValues(t, 101, s.readMessage().GetPong().GetReconnectSpreadMs())
 }
 
 func TestExpiredTokenEndsOpenSession(t *testing.T) {

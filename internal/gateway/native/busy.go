@@ -28,9 +28,9 @@ const (
 	minMultiplexedCount  = 5
 	busyRequestCount     = 4096
 	minRequestShareCount = 4
-	// reconnectCost is the CPU time of a handshake, an open and an election. Clients use minReconnectSpread anyway.
+	// reconnectCost is the CPU time of a handshake, an open and an election. Below minReconnectSpread, the order does not matter.
 	reconnectCost                          = time.Millisecond
-	minReconnectSpread, maxReconnectSpread = 500 * time.Millisecond, 8 * time.Second
+	minReconnectSpread, maxReconnectSpread = 100 * time.Millisecond, 8 * time.Second
 )
 
 // idleHeartbeat has a nonce that no library's Ping reaches. With 0, a client would assume that a transfer is in progress.

@@ -15,7 +15,9 @@ const (
 	// minEvictionOccupancy each handshake closes one, so they never keep another client out.
 	maxStandbyOccupancy, minEvictionOccupancy = 0.5, 0.75
 	// The warned clients all open their documents, which costs warningBatchCost for a batch. The pause after it grows with the node's delay.
-	warningBatchSize, warningBatchCost, maxWarningPause = 64, 10 * time.Millisecond, 200 * time.Millisecond
+	warningBatchSize, warningBatchCost = 64, 10 * time.Millisecond
+	// The limit of that pause rises by pauseLimitStep with each batch. A small crowd is thus warned quickly, and a large one leaves time for typists.
+	firstPauseLimit, pauseLimitStep, maxPauseLimit = 20 * time.Millisecond, 10 * time.Millisecond, 200 * time.Millisecond
 	// failureLifetime exceeds the time between two batches, also at a node that is short of CPU time.
 	failureLifetime = time.Second
 	// minReportInterval separates the reports about one node that reach the event loop.
@@ -178,6 +180,7 @@ func (h *Handler) WarnStandbys(site, node string, hasFailed bool) {
 	h.standbys.mutex.Unlock()
 	// Those who have just reported the silence are waiting for an answer.
 	connections := slices.SortedFunc(maps.Keys(reportTimes), func(a, b *connection) int { return reportTimes[b].Compare(reportTimes[a]) })
+	pauseLimit := firstPauseLimit
 	for batch := range slices.Chunk(connections, warningBatchSize) {
 		warning := protocol.StandbyWarning_STANDBY_WARNING_SILENT
 		if hasFailed {
@@ -187,7 +190,8 @@ func (h *Handler) WarnStandbys(site, node string, hasFailed bool) {
 		for _, c := range batch {
 			c.sendWarning(warning)
 		}
-		time.Sleep(min(h.config.Gate.GetInterval(admission.Read, warningBatchCost), maxWarningPause))
+		time.Sleep(min(h.config.Gate.GetInterval(admission.Read, warningBatchCost), pauseLimit))
+		pauseLimit = min(pauseLimit+pauseLimitStep, maxPauseLimit)
 	}
 }
 

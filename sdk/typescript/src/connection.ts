@@ -50,6 +50,8 @@ export class Connection {
   closeReason?: BivaneError;
   /** No stream awaited an answer when the connection closed. */
   wasIdle = false;
+  /** That of the last Pong. */
+  reconnectSpreadMs = 0;
   /** At some time after MIN_CATCH_UP_MS, the node had answered all that the client awaited. */
   hasCaughtUp = false;
   liveness?: LivenessMonitor;
@@ -77,7 +79,6 @@ export class Connection {
   private frameBytes = 0;
   private lastStreamId = 0;
   private editedAt = -Infinity;
-  private reconnectSpreadMs = 0;
   private lastNonce = 0;
 
   constructor(

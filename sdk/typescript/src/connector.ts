@@ -10,8 +10,8 @@ import { isPageHidden, watchNetwork } from "./page.ts";
 import type { DialPlan, Site, SiteRanking } from "./sites.ts";
 import { StandbyKeeper } from "./standby.ts";
 
-/** Spreads the reconnects of a failed site's clients that await no answer. */
-const MAX_IDLE_RECONNECT_DELAY_MS = 500;
+/** A client with a recent edit divides Pong.reconnectSpreadMs by this. */
+const ACTIVE_SPREAD_DIVISOR = 16;
 /** The failure of a connection that has lasted this long adds no backoff. */
 const STABLE_LIFETIME_MS = 2000;
 /** This many connections in a row may fail younger than that before the backoff starts. */
@@ -189,7 +189,7 @@ export class Connector {
 
   private async delayIdleReconnect(failed: Connection): Promise<void> {
     this.idleDelay = new AbortController();
-    const spreadMs = Math.max(MAX_IDLE_RECONNECT_DELAY_MS, failed.getYieldMs());
+    const spreadMs = failed.getYieldMs() || failed.reconnectSpreadMs / ACTIVE_SPREAD_DIVISOR;
     await sleep(Math.random() * spreadMs, this.idleDelay.signal).catch(() => {});
   }
 
