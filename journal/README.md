@@ -390,6 +390,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A large file of saved y-websocket updates kept the restarted node overloaded](bugs/saved-yjs-updates-overload-the-next-start.md)
 - [A home shard's record count was too low after a crash](bugs/shard-record-count.md)
 - [A short read waited for the transfers of other readers](bugs/short-read-waits.md)
+- [y-websocket clients of a full node missed the last edit](bugs/late-y-websocket-deliveries.md)
 - [A node that started on a slow disk accepted connections and was silent](bugs/silent-starting-node.md)
 - [A restarted node could give an edit the time of the previous one](bugs/backdated-edit-after-a-restart.md)
 - [An owner that a batch of repairs has replaced is not told](bugs/replaced-owner-is-not-told.md)

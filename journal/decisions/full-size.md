@@ -65,7 +65,7 @@ These are medians over the hosts. A host's replicas are often on another host, s
 | 6,571 false failovers | Not traced. Hosts of every steal had some. The disks of one host's nodes stalled together, so pauses of whole virtual machines are a likely cause | A slower machine |
 
 Seven acks came 5 ms sooner than their distance allows, which the bench reports as `single_domain_ack`. All were on one host, whose 95 concurrent probes had measured 5.8 ms to the others instead of about 1 ms, and the
-emulation subtracts that. It now probes two hosts at a time. In the final check, about 40 y-websocket clients did not receive the last write within 10 s.
+emulation subtracts that. It now probes two hosts at a time. In the final check, about 40 y-websocket clients did not receive the last write within 10 s, because [their node was full](../bugs/late-y-websocket-deliveries.md).
 
 ## The busiest region after the fixes
 
