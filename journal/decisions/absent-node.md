@@ -49,8 +49,10 @@ The model's bound exempted a removed node that keeps running with a stale log. R
 
 A configuration of release 0.3.0 may have been left by three voters without a record. Rule 14 therefore applies only to a configuration with a guard, which an owner adds after the finalization.
 
-In one run each at scales 0.3 and 0.5 on four shared cores, 99.9% of the documents were then writable after 3.5 and 4.4 s. The slowest took 7.7 and 8.5 s, which misses the bound of 7 s. The cause is not confirmed: a document
-that was moving to the lost node would wait for the removal.
+In one run each at scales 0.3 and 0.5 on four shared cores, 99.9% of the documents were then writable after 3.5 and 4.4 s. The slowest took 7.7 and 8.5 s, which misses the bound of 7 s. A later run at scale 0.6 had one such document, at 7.7 s.
+
+Its creation had been in flight at the lost site, so it had a replica there, and rightly waited for `remove --lost`. It was writable 0.7 s after that. The bench did not know of the replica, and counted from the heal of the other
+crash, 7 s earlier. It now attributes a fault to a document that a user at or beside its target is just creating. The next run, on four shared cores, took 5.1 s at most. The fabric did not change.
 
 ## What keeps `power-loss-stored` above 7 s
 

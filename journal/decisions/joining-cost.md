@@ -94,3 +94,31 @@ A node asked only nearby sites for the sites that it lacked. Asking a distant on
 - **Redialling a refused address every 10 s.** It showed no gain, and a peer that returns without a new boot would be hidden for that long.
 - **One node of a site measures, and the others borrow its RTTs.** That would save most of the 70 connections. But they are also the warm links of cold lookups, so it trades latency.
 - **Notices only for new input** would spare a starved node most of its 7 a second on each link, and leave its watchdog 250 ms less to be late.
+
+## The return of a region at full size
+
+A profile of 909 nodes on 28 cores, in which the recovery took 42 s with 8% steal, had 52,000 connections and 1.3 GB of traffic in the first 18 s. A returning node needs about 45 connections, and got over 200.
+Handshakes took 15% of the time, the kernel's clearing of new heap pages 11%, and the signatures of boots 6%. The slower floods, which had been suspected, were not changed.
+
+The smaller clusters had hidden both main causes, because there every node is connected to most others, and a burst has few boots. `BenchmarkRegionReturn` simulates all 909 nodes in three minutes, and counts what they send.
+Counters for each caller of a dial gave the parts below.
+
+| change | gain by itself, in the simulator |
+|---|---|
+| A node that has forgotten its suspicion of a new boot sends it no request for a comparison, unless they shared a group. That request had undone the earlier change, which was meant to spare these handshakes | 10,300 of the return's 27,700 connections. 2,800 of those were then opened for other reasons |
+| A new connection carries no entries during a burst of more than 32. With its certificate, a signed boot has about 600 bytes | 454,000 of 2.0 million entries. With the row above, the requests for buckets fell from 8,600 to 3,000 |
+| A failure that only a measurement has found starts no isolation check and no probes of its site | In the outage, 12,800 suspicions fell to 7,900, and 147,000 frames to 130,000 |
+| A restarted node explores no further sites for 10 s | Exploration was 9,600 of the remaining 20,100 connections. Waiting only for the node's own recovery had saved 200 |
+| The launcher sets `GOMAXPROCS` in a node's environment | On the real machine, 9 threads a node instead of 15. The runtime had started with every processor of the machine, and it never ends a thread |
+
+| real nodes, without the fourth change | before | after |
+|---|---|---|
+| Recovery of 909 on 28 cores | 20.5 s | 11.3 s with one false failover, and 10.3 s with none |
+| Connections in the first 18 s | 52,000 | 24,000 |
+| 2,464 on 32 cores | `fork` failed near 1,840 nodes, which is about 30,000 threads | They formed in 147 s, with 4,171 s of CPU time, 22,600 threads and 62 GB. One run |
+
+The cost for each node still grows with the cluster: 1.0 to 1.2 s with 909, and 1.7 s with 2,464, whose upkeep fills the cores during the last third of the start.
+
+What remains is CPU time. The idle cluster takes 8 of the 28 cores. Of the return's samples, the signatures of boots have 9%, handshakes 10%, and Go's scheduler with `sysmon` 17%.
+Each node verifies each boot once, so only a cheaper signature would lower the first. Each entry still reaches a node about eight times, because every active link carries every change.
+Sending digests first would trade those bytes for a round trip and two frames, which by estimate cost as much.

@@ -145,3 +145,14 @@ func TestNodeThatMissedChangesMergesNoneBeforeTheAnswer(t *testing.T) {
 	require.False(t, e.other.IsBehind())
 	require.Len(t, b.ListEntries(""), 3701)
 }
+
+func TestDialInALargeBurstCarriesNoEntries(t *testing.T) {
+	clock := host.NewClock(time.Time{})
+	a, b := newTable(clock, newEntries(0, 300, 1)...), newTable(clock, newEntries(0, 300, 1)...)
+	clock.SetNow(time.Minute)
+	a.MergeEntries(newEntries(0, 100, 2)...)
+	e := connectTables(a, b)
+	require.Empty(t, e.sendFrame(true).ClusterUpdate.Entries)
+	e.deliverFrame(t)
+	require.True(t, e.other.IsBehind())
+}

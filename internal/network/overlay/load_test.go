@@ -1,6 +1,7 @@
 package overlay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/network/overlay/overlaytest"
 )
@@ -81,4 +83,37 @@ func TestBusyNodeRebuildsItsTableLater(t *testing.T) {
 	})
 	require.Less(t, idle, 50*time.Millisecond)
 	require.Greater(t, busy, 50*time.Millisecond)
+}
+
+func TestRestartedNodeExploresOnlyAfterTheRecoveryTime(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 100, 1, overlay.Config{})
+	cluster.RunFor(10 * time.Second)
+	node := cluster.Sites[50][0]
+	node.Crash()
+	node.Start()
+	cluster.RunFor(timeouts.Recovery - time.Second)
+	earlyCount := node.Links.Statistics().DialCount
+	require.True(t, node.IsJoined())
+	cluster.RunFor(time.Minute)
+	require.Greater(t, node.Links.Statistics().DialCount, earlyCount+10)
+}
+
+func TestFailedMeasurementDoesNotProbeTheSite(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 20, 2, overlay.Config{})
+	cluster.RunFor(3 * time.Minute)
+	node := cluster.Sites[0][0]
+	index := slices.IndexFunc(cluster.Sites, func(nodes []*overlaytest.Node) bool {
+		return !slices.ContainsFunc(nodes, func(other *overlaytest.Node) bool { return other == node || node.Links.GetPeer(other.Self).IsNeeded() })
+	})
+	for _, failed := range cluster.Sites[index] {
+		failed.Crash()
+	}
+	cluster.RunFor(300 * time.Millisecond)
+	peer, previousCount := node.Links.GetPeer(cluster.Sites[index][0].Self), node.Links.Statistics().SuspicionCount
+	node.Do(func() { peer.Send(&wire.Message{Body: &wire.Message_Overlay{Overlay: &wire.OverlayMessage{}}}) })
+	require.True(t, cluster.RunUntil(time.Second, peer.IsSuspected))
+	cluster.RunFor(500 * time.Millisecond)
+	require.Equal(t, previousCount+1, node.Links.Statistics().SuspicionCount)
 }

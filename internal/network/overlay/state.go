@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
@@ -43,6 +44,8 @@ func (s *tableStore) saveState() {
 func (s *tableStore) loadState() {
 	o := s.overlay
 	if data, found := s.env.Disk.Get(stateKey); found {
+		// The stored table has the near sites. When a region returns, exploration would be half of its handshakes (I10).
+		o.upkeep.exploresAt = s.env.Clock.Now() + timeouts.Recovery
 		for _, report := range disk.Decode[wire.OverlayState](data).Sites {
 			report.AgeMs = uint64(storedReportAge.Milliseconds())
 			if site := o.sites.mergeReport(report); site == o.local {

@@ -52,7 +52,7 @@ func (d *document) handleFaultStart(fault *trackedFault) {
 	}
 	// A document may have followed its users to the target without any response showing it yet.
 	mayHaveArrived := d.location.isRefreshing && slices.ContainsFunc(g.world.ListReplicaSites(d.getUserSite()), fault.HitsSite)
-	if !wasOwnerHit && len(hitReplicas) == 0 && !mayHaveArrived {
+	if !wasOwnerHit && len(hitReplicas) == 0 && !mayHaveArrived && !d.isBeingCreatedAt(fault) {
 		return
 	}
 	state.impacts = append(state.impacts, impact{fault: fault, wasOwnerHit: wasOwnerHit})
@@ -75,6 +75,13 @@ func (d *document) handleFaultStart(fault *trackedFault) {
 			g.recorder.updateMeasurements(func(m *result.Measurements) { m.Faults[fault.index].Repair.Record(result.ToMilliseconds(repairTime)) })
 		})
 	}
+}
+
+// isBeingCreatedAt reports whether a user at or beside the target of fault has opened the document, and no query has listed its replicas yet.
+func (d *document) isBeingCreatedAt(fault *trackedFault) bool {
+	return len(d.location.replicas) == 0 && slices.ContainsFunc(d.members, func(m *member) bool {
+		return (m.isOpening || d.location.isRefreshing && m.hasSession()) && slices.ContainsFunc(d.generator.world.ListReplicaSites(m.plan.Site), fault.HitsSite)
+	})
 }
 
 // hasQuorum reports whether a majority of replicas run and are on one side of every full partition.
