@@ -169,6 +169,10 @@ func (c *Client) pingStandby(k *standbyKeeper, spare *connection) bool {
 		spare.close(errSilent)
 		return false
 	}
+	if readClock()-c.editedAt < standbyKeepaliveInterval {
+		// The node warns its standbys in the order of their last reports.
+		spare.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_PrimarySilenceMs{}})
+	}
 	spare.sendPing()
 	return true
 }

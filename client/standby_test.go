@@ -82,23 +82,38 @@ func TestStandbyTakesOverWithoutAHandshake(t *testing.T) {
 	}
 }
 
-// losePrimary returns the standby of a Client whose node has closed its connection. The Client has dialled its own site, and asked the standby.
-func losePrimary(t *testing.T) (spare *scriptedConn, dials chan *scriptedConn) {
-	c, dials := startScriptedClient(t)
+func startScriptedStandby(t *testing.T) (c *client.Client, primary, spare *scriptedConn, dials chan *scriptedConn) {
+	c, dials = startScriptedClient(t)
 	acceptDial := func(site string) *scriptedConn {
 		conn, hello := <-dials, newHello(site)
 		hello.GetHello().AcceptsStandby = new(true)
 		sendFrame(conn, hello)
 		return conn
 	}
-	primary := acceptDial("paris")
+	primary = acceptDial("paris")
 	_, err := c.Open("notes", client.SessionOptions{})
 	require.NoError(t, err)
 	sendFrame(primary, newOpened(primary.takeMessages()[0].Id, 0))
 	go answerPings(t.Context(), primary)
 	spare = acceptDial("london")
 	require.NotNil(t, spare.takeOnlyMessage(t).GetStandby())
+	return c, primary, spare, dials
+}
 
+func TestClientWithARecentEditAsksToBeWarnedEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _, spare, _ := startScriptedStandby(t)
+		require.NotNil(t, (<-spare.received).GetPing())
+		sendFrame(spare, &protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: &protocol.Pong{Nonce: 1}}})
+		time.Sleep(time.Second)
+		c.ReportEdit()
+		require.IsType(t, &protocol.ClientMessage_PrimarySilenceMs{}, (<-spare.received).Body)
+	})
+}
+
+// losePrimary returns the standby of a Client whose node has closed its connection. The Client has dialled its own site, and asked the standby.
+func losePrimary(t *testing.T) (spare *scriptedConn, dials chan *scriptedConn) {
+	_, primary, spare, dials := startScriptedStandby(t)
 	primary.Close()
 	redial := <-dials
 	require.Equal(t, "paris:80", redial.address)

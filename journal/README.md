@@ -116,6 +116,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [client-admission.md](decisions/client-admission.md): keeping floods, crowds and slow clients within a node's CPU time and memory.
 - [idle-connections.md](decisions/idle-connections.md): connections without goroutines, large Yjs rooms, and the distance to Hocuspocus.
 - [subjects-and-tokens.md](decisions/subjects-and-tokens.md): what a token's subject owns, and which clock checks its expiry.
+- [crowds.md](decisions/crowds.md): the start, the readiness and the failover of a site with tens of thousands of clients.
 - [standby-connections.md](decisions/standby-connections.md): a second connection for a fast failover of listeners and y-websocket, and what it costs.
 - [client-failover.md](decisions/client-failover.md): when a client library leaves a silent node.
 - [nearest-site.md](decisions/nearest-site.md): finding the nearest of 303 sites with 11 probes, and staying there through an outage.

@@ -397,7 +397,7 @@ type ClientMessage_Standby struct {
 
 type ClientMessage_PrimarySilenceMs struct {
 	// The node of the Standby has not answered for this long, so this node should check it now. With 0 the client
-	// has lost that node, and only asks for any StandbyWarning ahead of the clients that have not asked.
+	// has lost that node or has had an edit, and only asks for any StandbyWarning ahead of the clients that have asked earlier or never.
 	PrimarySilenceMs uint32 `protobuf:"varint,321,opt,name=primary_silence_ms,json=primarySilenceMs,proto3,oneof"`
 }
 

@@ -178,7 +178,7 @@ func (h *Handler) WarnStandbys(site, node string, hasFailed bool) {
 	h.standbys.mutex.Lock()
 	reportTimes := maps.Clone(h.standbys.listConnections(primaryNode{site, node}))
 	h.standbys.mutex.Unlock()
-	// Those who have just reported the silence are waiting for an answer.
+	// Those who have just reported the silence are waiting for an answer, and the others who have reported have had edits.
 	connections := slices.SortedFunc(maps.Keys(reportTimes), func(a, b *connection) int { return reportTimes[b].Compare(reportTimes[a]) })
 	pauseLimit := firstPauseLimit
 	for batch := range slices.Chunk(connections, warningBatchSize) {

@@ -161,9 +161,13 @@ export class Connection {
     this.editedAt = performance.now();
   }
 
+  hasEditWithin(periodMs: number): boolean {
+    return performance.now() - this.editedAt < periodMs;
+  }
+
   /** Returns the longest time for which the client lets the others of a crowded node reconnect first. That is 0 after a recent edit. */
   getYieldMs(): number {
-    return performance.now() - this.editedAt < QUIET_PERIOD_MS ? 0 : this.reconnectSpreadMs;
+    return this.hasEditWithin(QUIET_PERIOD_MS) ? 0 : this.reconnectSpreadMs;
   }
 
   /** Makes the node watch that of `primary`, and pass its warnings to `onWarning`. */

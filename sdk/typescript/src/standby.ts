@@ -93,6 +93,8 @@ export class StandbyKeeper {
         if (spare.closeReason || this.successor) break;
         [delayMs, failureCount] = [FAILOVER_DELAY_MS, 0];
         if (!this.options.isNeeded()) spare.close();
+        // The node warns its standbys in the order of their last reports.
+        else if (this.primary.hasEditWithin(REVIEW_INTERVAL_MS)) spare.reportPrimarySilence(0);
       }
     }
   }

@@ -66,7 +66,7 @@ export interface ClientMessage {
     | undefined;
   /**
    * The node of the Standby has not answered for this long, so this node should check it now. With 0 the client
-   * has lost that node, and only asks for any StandbyWarning ahead of the clients that have not asked.
+   * has lost that node or has had an edit, and only asks for any StandbyWarning ahead of the clients that have asked earlier or never.
    */
   primarySilenceMs?:
     | number
