@@ -159,6 +159,9 @@ func (b *shardBalancer) handOverShards(keys []string, ownedCounts map[*link.Peer
 			delete(ownedCounts, successor)
 		}
 	}
+	if b.pendingCount > 0 {
+		b.repairer.Env.Logger.Info("the node is busy, and hands home shards to their other voters", "count", b.pendingCount, "owned", ownCount)
+	}
 }
 
 // chooseSuccessor returns the healthy voter of replica with the lowest value in ownedCounts, or nil.
