@@ -44,9 +44,10 @@ func (s *script) delaySyncs(sites string, delay time.Duration) {
 	}
 }
 
-// submitTimedAppend appends an edit at site, which has reached the socket there before elapsed.
+// submitTimedAppend appends two edits at site, which have reached the socket there before elapsed. A single edit would
+// share the first commit of an election, which then counts as its own sync.
 func (s *script) submitTimedAppend(site, clientID string, elapsed time.Duration, done func(*wire.Response)) {
-	edits := &wire.Append{ClientId: clientID, FirstClientSeq: 1, Edits: [][]byte{[]byte(clientID + "/1")}}
+	edits := &wire.Append{ClientId: clientID, FirstClientSeq: 1, Edits: [][]byte{[]byte(clientID + "/1"), []byte(clientID + "/2")}}
 	request := &wire.Request{Operation: &wire.Request_Append{Append: edits}}
 	request.SetElapsed(elapsed)
 	testbed.ConnectTo(s.getNode(site)).Submit(s.id, request, done)
