@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	collectorShare = 0.06
+	// In a saturated process, the collector's time is lost throughput, and each collection builds a queue.
+	collectorShare, saturatedCollectorShare = 0.06, 0.02
 	// The heap is growing if minSurvivorShare of the allocated bytes survive. The survivors lie between the garbage, and Go
 	// does not move them, so the headroom of that time stays resident for as long as they do. It therefore gets the minimum.
 	minSurvivorShare = 0.15
@@ -87,7 +88,11 @@ func (p *collectorPacer) choosePercent(current collectorCounters) int {
 	}
 	headroomBytes := max(minHeadroomBytes, floorBytes)
 	if !p.isGrowing || p.isSaturated && current.liveBytes >= minSaturatedBytes {
-		headroomBytes = max(headroomBytes, p.allocationRate*float64(p.cycleTime)/collectorShare)
+		share := collectorShare
+		if p.isSaturated && !p.isGrowing {
+			share = saturatedCollectorShare
+		}
+		headroomBytes = max(headroomBytes, p.allocationRate*float64(p.cycleTime)/share)
 	}
 	percent := min(max(100*headroomBytes/max(1, current.liveBytes), minHeadroomPercent), maxHeadroomPercent)
 	p.headroomBytes = percent * current.liveBytes / 100

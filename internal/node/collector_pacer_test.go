@@ -40,3 +40,15 @@ func TestHeadroomDoesNotShrinkBelowTheGarbage(t *testing.T) {
 	counters.usedBytes, counters.processTime, counters.readAt = 190<<20, 2*time.Second, counters.readAt.Add(5*time.Second)
 	require.Equal(t, 120, pacer.choosePercent(counters))
 }
+
+func TestSaturatedProcessGetsMoreHeadroom(t *testing.T) {
+	for interval, expectedPercent := range map[time.Duration]int{4 * time.Second: 60, 2 * time.Second: 180} {
+		start := collectorCounters{liveBytes: 100 << 20, readAt: time.Now()}
+		pacer := collectorPacer{cycleStart: start, rateStart: start}
+		counters := collectorCounters{
+			liveBytes: start.liveBytes, allocatedBytes: 60 << 20, collectorTime: 120 * time.Millisecond, processTime: 2 * time.Second,
+			cycleCount: 1, readAt: start.readAt.Add(interval),
+		}
+		require.InDelta(t, expectedPercent, pacer.choosePercent(counters), 1, interval)
+	}
+}
