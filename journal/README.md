@@ -393,6 +393,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A short read waited for the transfers of other readers](bugs/short-read-waits.md)
 - [y-websocket clients of a full node missed the last edit](bugs/late-y-websocket-deliveries.md)
 - [A node that started on a slow disk accepted connections and was silent](bugs/silent-starting-node.md)
+- [A node panicked when a site failed during a placement review](bugs/site-fails-during-a-review.md)
 - [A restarted node could give an edit the time of the previous one](bugs/backdated-edit-after-a-restart.md)
 - [An owner that a batch of repairs has replaced is not told](bugs/replaced-owner-is-not-told.md)
 - [A subscriber heard nothing while a slow link delayed its edits](bugs/silent-subscriber.md)

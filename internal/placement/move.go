@@ -66,13 +66,14 @@ func (p *Placer) MoveToSite(replica *replication.Replica, siteName string, isFen
 			done(err)
 		case !slices.ContainsFunc(site.Nodes(), p.GetConstraints(replica.Group()).HasLabel):
 			done(fmt.Errorf("no node of site %q has the label %q, which is the document's residency", siteName, replica.Group().Residency))
-		case !canHost(site, replica.Group()):
-			done(fmt.Errorf("every node of site %q is down, draining or full", siteName))
 		default:
-			plan := p.buildOperatorPlan(replica, site)
-			owner := plan.Voters[0]
-			p.migrator.Move(replica, plan, func(err error) {
-				if err != nil && p.migrator.HasRefusedSize(replica.Key(), owner) && p.FindHost(replica.Group(), site) != nil {
+			owner := p.findNewOwner(replica.Group(), site)
+			if owner == nil {
+				done(fmt.Errorf("every node of site %q is down, draining or full", siteName))
+				return
+			}
+			p.migrator.Move(replica, p.buildOperatorPlan(replica, site, owner), func(err error) {
+				if err != nil && p.migrator.HasRefusedSize(replica.Key(), owner.Node()) && p.FindHost(replica.Group(), site) != nil {
 					p.MoveToSite(replica, siteName, isFenced, done)
 				} else {
 					done(err)
@@ -82,25 +83,33 @@ func (p *Placer) MoveToSite(replica *replication.Replica, siteName string, isFen
 	})
 }
 
-func (p *Placer) buildOperatorPlan(replica *replication.Replica, target *overlay.Site) migration.Plan {
+// findNewOwner returns the node of target that takes group, or else one that has refused its size, or nil.
+func (p *Placer) findNewOwner(group location.Group, target *overlay.Site) *link.Peer {
+	return cmp.Or(p.FindHost(group, target), p.findUsualHost(group, target))
+}
+
+func (p *Placer) buildOperatorPlan(replica *replication.Replica, target *overlay.Site, owner *link.Peer) migration.Plan {
 	t := p.trackers[replica]
 	if t == nil {
 		t = &tracker{placer: p, replica: replica}
 	}
-	return t.buildPlan(target, wire.MoveReason_MOVE_REASON_OPERATOR)
+	return t.buildPlan(target, owner, wire.MoveReason_MOVE_REASON_OPERATOR)
 }
 
-func (t *tracker) buildPlan(target *overlay.Site, reason wire.MoveReason) migration.Plan {
-	group := t.replica.Group()
-	owner := cmp.Or(t.placer.FindHost(group, target), t.placer.findUsualHost(group, target)).Node()
+func (t *tracker) buildPlan(target *overlay.Site, owner *link.Peer, reason wire.MoveReason) migration.Plan {
 	// Only repair changes the number of voters, because the nodes' own settings may differ.
 	voterCount := max(location.MinVoterCount, location.CountVoters(t.replica.Configuration()))
-	return migration.Plan{Voters: []*wire.Node{owner}, FollowerCount: voterCount - 1, History: t.encodeHistory(target, reason)}
+	return migration.Plan{Voters: []*wire.Node{owner.Node()}, FollowerCount: voterCount - 1, History: t.encodeHistory(target, reason)}
 }
 
 // startMove moves the document to target, which saves each edit gain.
 func (t *tracker) startMove(target *overlay.Site, reason wire.MoveReason, gain time.Duration) {
-	p, plan := t.placer, t.buildPlan(target, reason)
+	p, owner := t.placer, t.placer.findNewOwner(t.replica.Group(), target)
+	if owner == nil {
+		t.scheduleReview(reviewInterval)
+		return
+	}
+	plan := t.buildPlan(target, owner, reason)
 	// The move's own reversal must not revive the expired writers that it is leaving.
 	reversalCount := t.countReversals()
 	plan.IsObsolete = func() bool {

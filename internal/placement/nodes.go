@@ -45,7 +45,8 @@ func canHost(site *overlay.Site, group location.Group) bool {
 	return site.CanHost(overlay.Constraints{Residency: group.Residency})
 }
 
-// findUsualHost returns the node of site for which canHost is true, or nil.
+// findUsualHost returns the node of site for which canHost is true, or nil. It may be nil although canHost was true
+// earlier in the turn: a call can suspect a peer, and so can a timer that the overlay has not heard of yet.
 func (p *Placer) findUsualHost(group location.Group, site *overlay.Site) *link.Peer {
 	return p.overlay.HostPeer(site, location.Position(group.Key), overlay.Constraints{Residency: group.Residency})
 }

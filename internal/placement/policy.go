@@ -3,7 +3,6 @@ package placement
 import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/network/overlay"
 )
 
 // Policy places documents without regard to their editors.
@@ -27,7 +26,9 @@ func (p *Placer) findRequiredSite(group location.Group) (site, reason string) {
 func (t *tracker) returnToRequiredSite() {
 	name, _ := t.placer.findRequiredSite(t.replica.Group())
 	ring := t.placer.overlay
-	if site := ring.FindSite(name); site != nil && site != ring.LocalSite() && site.CanHost(overlay.Constraints{}) {
-		t.runPlan(t.buildPlan(site, wire.MoveReason_MOVE_REASON_UNSPECIFIED), 0)
+	if site := ring.FindSite(name); site != nil && site != ring.LocalSite() {
+		if owner := t.placer.findNewOwner(t.replica.Group(), site); owner != nil {
+			t.runPlan(t.buildPlan(site, owner, wire.MoveReason_MOVE_REASON_UNSPECIFIED), 0)
+		}
 	}
 }

@@ -235,7 +235,8 @@ func (t *tracker) canReturnTo(site *overlay.Site) bool {
 	if site.Name() != t.previousSite {
 		return false
 	}
-	isRecovering := t.placer.findUsualHost(t.replica.Group(), site).IsRecovering()
+	peer := t.placer.findUsualHost(t.replica.Group(), site)
+	isRecovering := peer == nil || peer.IsRecovering()
 	if isRecovering {
 		t.scheduleReview(reviewInterval)
 	}

@@ -121,7 +121,9 @@ func (t *tracker) startSurvey(entries []weightedSite, candidates []candidate) (i
 			if pending := p.surveys[makeSitePair(entry.RingID(), listed.site.RingID())]; pending != nil {
 				pending.addWaiter(t)
 			} else if _, isMeasured := p.estimateRTT(entry.Site, listed.site); !isMeasured {
-				nodes = append(nodes, p.findUsualHost(t.replica.Group(), listed.site).Node())
+				if peer := p.findUsualHost(t.replica.Group(), listed.site); peer != nil {
+					nodes = append(nodes, peer.Node())
+				}
 			}
 		}
 		switch surveyor := p.overlay.RangePeer(entry.Site, position); {
