@@ -40,12 +40,12 @@ A model acting as an independent tester limited each node to 8 Mbit/s. One appen
 Its step timed out while the edit was still being replicated, and the repetition silently started a new job. A repetition now gets that retryable failure (`TestRepetitionGetsTheRetryableFailureOfASlowAppend`).
 A step allowed for only 2 MiB/s, so a snapshot of 10 MiB timed out in every attempt on those links.
 
-**The deadline of a large write now follows its progress** (`routing/deadline.go`). Only the node that holds a request sees that progress, so each node before it just waits for its call.
+**The deadline of a large write now follows its progress** (`routing/deadline.go`). Only the node that holds a request sees that progress, so each node before it waits while its call is in transit, or its peer says that it holds it.
 
 | option | result |
 |---|---|
 | A lower fixed rate | Not built. A stalled snapshot of 128 MiB would wait for an hour |
-| Messages that report the progress to each earlier hop | Not built. The link already fails a call whose connection is silent, so only the owner needs a rule |
+| Each earlier hop just waits for its call, because the link fails one whose connection is silent | A wrong guess. In seeds 141 and 4001481 of the simulator, a lost frame left a call without an answer for minutes. So a `CallProgress` now follows every 2.5 s |
 | The owner answers with a timeout after 4.5 s without a commit | Not kept. One log entry needs that long for two followers at 57 KiB/s |
 | **The same after 10 s** | In the simulator, 8 MiB succeed at 512 KiB/s, 2 MiB at 128 KiB/s and 400 KiB at 96 KiB/s, from four kinds of entry node |
 

@@ -82,6 +82,7 @@ type Message struct {
 	//	*Message_Revocation
 	//	*Message_ArchiveCall
 	//	*Message_ArchiveResult
+	//	*Message_CallProgress
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -593,6 +594,15 @@ func (x *Message) GetArchiveResult() *ArchiveResult {
 	return nil
 }
 
+func (x *Message) GetCallProgress() *CallProgress {
+	if x != nil {
+		if x, ok := x.Body.(*Message_CallProgress); ok {
+			return x.CallProgress
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -794,6 +804,10 @@ type Message_ArchiveResult struct {
 	ArchiveResult *ArchiveResult `protobuf:"bytes,341,opt,name=archive_result,json=archiveResult,proto3,oneof"`
 }
 
+type Message_CallProgress struct {
+	CallProgress *CallProgress `protobuf:"bytes,680,opt,name=call_progress,json=callProgress,proto3,oneof"`
+}
+
 func (*Message_Raft) isMessage_Body() {}
 
 func (*Message_Request) isMessage_Body() {}
@@ -891,6 +905,8 @@ func (*Message_Revocation) isMessage_Body() {}
 func (*Message_ArchiveCall) isMessage_Body() {}
 
 func (*Message_ArchiveResult) isMessage_Body() {}
+
+func (*Message_CallProgress) isMessage_Body() {}
 
 // Routed carries a call through the overlay to a ring position, and its reply back.
 type Routed struct {
@@ -1344,7 +1360,7 @@ var File_bivane_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\xd6\x18\n" +
+	"\x1cbivane/wire/v1/message.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/archive.proto\x1a\x1dbivane/wire/v1/location.proto\x1a bivane/wire/v1/maintenance.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1fbivane/wire/v1/operations.proto\x1a\x1cbivane/wire/v1/overlay.proto\x1a\x1ebivane/wire/v1/placement.proto\x1a\x1dbivane/wire/v1/presence.proto\x1a bivane/wire/v1/replication.proto\x1a\x1cbivane/wire/v1/request.proto\"\x9c\x19\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\x12\x19\n" +
@@ -1411,7 +1427,8 @@ const file_bivane_wire_v1_message_proto_rawDesc = "" +
 	"revocation\x18\x88\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryH\x00R\n" +
 	"revocation\x12A\n" +
 	"\farchive_call\x18\xd4\x02 \x01(\v2\x1b.bivane.wire.v1.ArchiveCallH\x00R\varchiveCall\x12G\n" +
-	"\x0earchive_result\x18\xd5\x02 \x01(\v2\x1d.bivane.wire.v1.ArchiveResultH\x00R\rarchiveResultB\x06\n" +
+	"\x0earchive_result\x18\xd5\x02 \x01(\v2\x1d.bivane.wire.v1.ArchiveResultH\x00R\rarchiveResult\x12D\n" +
+	"\rcall_progress\x18\xa8\x05 \x01(\v2\x1c.bivane.wire.v1.CallProgressH\x00R\fcallProgressB\x06\n" +
 	"\x04body\"\x84\x02\n" +
 	"\x06Routed\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x1b\n" +
@@ -1510,7 +1527,8 @@ var file_bivane_wire_v1_message_proto_goTypes = []any{
 	(*ClusterEntry)(nil),      // 47: bivane.wire.v1.ClusterEntry
 	(*ArchiveCall)(nil),       // 48: bivane.wire.v1.ArchiveCall
 	(*ArchiveResult)(nil),     // 49: bivane.wire.v1.ArchiveResult
-	(*Node)(nil),              // 50: bivane.wire.v1.Node
+	(*CallProgress)(nil),      // 50: bivane.wire.v1.CallProgress
+	(*Node)(nil),              // 51: bivane.wire.v1.Node
 }
 var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	9,  // 0: bivane.wire.v1.Message.raft:type_name -> bivane.wire.v1.RaftMessage
@@ -1562,14 +1580,15 @@ var file_bivane_wire_v1_message_proto_depIdxs = []int32{
 	47, // 46: bivane.wire.v1.Message.revocation:type_name -> bivane.wire.v1.ClusterEntry
 	48, // 47: bivane.wire.v1.Message.archive_call:type_name -> bivane.wire.v1.ArchiveCall
 	49, // 48: bivane.wire.v1.Message.archive_result:type_name -> bivane.wire.v1.ArchiveResult
-	0,  // 49: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
-	50, // 50: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
-	6,  // 51: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	50, // 49: bivane.wire.v1.Message.call_progress:type_name -> bivane.wire.v1.CallProgress
+	0,  // 50: bivane.wire.v1.Routed.payload:type_name -> bivane.wire.v1.Message
+	51, // 51: bivane.wire.v1.Suspicion.node:type_name -> bivane.wire.v1.Node
+	6,  // 52: bivane.wire.v1.ReachabilityCheck.suspicion:type_name -> bivane.wire.v1.Suspicion
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_message_proto_init() }
@@ -1638,6 +1657,7 @@ func file_bivane_wire_v1_message_proto_init() {
 		(*Message_Revocation)(nil),
 		(*Message_ArchiveCall)(nil),
 		(*Message_ArchiveResult)(nil),
+		(*Message_CallProgress)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

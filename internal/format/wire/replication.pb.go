@@ -755,6 +755,43 @@ func (x *Start) GetGroups() []*KeyedRecord {
 	return nil
 }
 
+// CallProgress says that the call in reply_to is still running. It does not end that call.
+type CallProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallProgress) Reset() {
+	*x = CallProgress{}
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallProgress) ProtoMessage() {}
+
+func (x *CallProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallProgress.ProtoReflect.Descriptor instead.
+func (*CallProgress) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{6}
+}
+
 // Outcome answers a call that returns no data.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -766,7 +803,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +815,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +828,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outcome) GetRefusal() string {
@@ -827,7 +864,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +876,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +889,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Query) GetKey() string {
@@ -956,7 +993,7 @@ type QueryBatch struct {
 
 func (x *QueryBatch) Reset() {
 	*x = QueryBatch{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1005,7 @@ func (x *QueryBatch) String() string {
 func (*QueryBatch) ProtoMessage() {}
 
 func (x *QueryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1018,7 @@ func (x *QueryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryBatch.ProtoReflect.Descriptor instead.
 func (*QueryBatch) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QueryBatch) GetQueries() []*Query {
@@ -1029,7 +1066,7 @@ type StopToken struct {
 
 func (x *StopToken) Reset() {
 	*x = StopToken{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1078,7 @@ func (x *StopToken) String() string {
 func (*StopToken) ProtoMessage() {}
 
 func (x *StopToken) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1091,7 @@ func (x *StopToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopToken.ProtoReflect.Descriptor instead.
 func (*StopToken) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StopToken) GetToken() uint64 {
@@ -1073,7 +1110,7 @@ type ComparisonRequest struct {
 
 func (x *ComparisonRequest) Reset() {
 	*x = ComparisonRequest{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1122,7 @@ func (x *ComparisonRequest) String() string {
 func (*ComparisonRequest) ProtoMessage() {}
 
 func (x *ComparisonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1135,7 @@ func (x *ComparisonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparisonRequest.ProtoReflect.Descriptor instead.
 func (*ComparisonRequest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 // LagReport tells a node of the voters of its groups that are far behind the sender, which leads those groups.
@@ -1111,7 +1148,7 @@ type LagReport struct {
 
 func (x *LagReport) Reset() {
 	*x = LagReport{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1160,7 @@ func (x *LagReport) String() string {
 func (*LagReport) ProtoMessage() {}
 
 func (x *LagReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1173,7 @@ func (x *LagReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagReport.ProtoReflect.Descriptor instead.
 func (*LagReport) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LagReport) GetVoters() []*LaggingVoter {
@@ -1158,7 +1195,7 @@ type LaggingVoter struct {
 
 func (x *LaggingVoter) Reset() {
 	*x = LaggingVoter{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1207,7 @@ func (x *LaggingVoter) String() string {
 func (*LaggingVoter) ProtoMessage() {}
 
 func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1220,7 @@ func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingVoter.ProtoReflect.Descriptor instead.
 func (*LaggingVoter) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LaggingVoter) GetKey() string {
@@ -1218,7 +1255,7 @@ type UnreachablePeers struct {
 
 func (x *UnreachablePeers) Reset() {
 	*x = UnreachablePeers{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1267,7 @@ func (x *UnreachablePeers) String() string {
 func (*UnreachablePeers) ProtoMessage() {}
 
 func (x *UnreachablePeers) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1280,7 @@ func (x *UnreachablePeers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreachablePeers.ProtoReflect.Descriptor instead.
 func (*UnreachablePeers) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnreachablePeers) GetNames() []string {
@@ -1282,7 +1319,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1331,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1344,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Report) GetStatus() ReplicaStatus {
@@ -1406,7 +1443,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1455,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_replication_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1468,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportBatch) GetReports() []*Report {
@@ -1504,7 +1541,8 @@ const file_bivane_wire_v1_replication_proto_rawDesc = "" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\x12,\n" +
 	"\x12discarded_group_id\x18\x02 \x01(\x06R\x10discardedGroupId\"<\n" +
 	"\x05Start\x123\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\"#\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06groups\"\x0e\n" +
+	"\fCallProgress\"#\n" +
 	"\aOutcome\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\"\x80\x03\n" +
 	"\x05Query\x12\x10\n" +
@@ -1601,7 +1639,7 @@ func file_bivane_wire_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_bivane_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_bivane_wire_v1_replication_proto_goTypes = []any{
 	(SignalKind)(0),           // 0: bivane.wire.v1.SignalKind
 	(ReplicaStatus)(0),        // 1: bivane.wire.v1.ReplicaStatus
@@ -1612,34 +1650,35 @@ var file_bivane_wire_v1_replication_proto_goTypes = []any{
 	(*Removal)(nil),           // 6: bivane.wire.v1.Removal
 	(*Prepare)(nil),           // 7: bivane.wire.v1.Prepare
 	(*Start)(nil),             // 8: bivane.wire.v1.Start
-	(*Outcome)(nil),           // 9: bivane.wire.v1.Outcome
-	(*Query)(nil),             // 10: bivane.wire.v1.Query
-	(*QueryBatch)(nil),        // 11: bivane.wire.v1.QueryBatch
-	(*StopToken)(nil),         // 12: bivane.wire.v1.StopToken
-	(*ComparisonRequest)(nil), // 13: bivane.wire.v1.ComparisonRequest
-	(*LagReport)(nil),         // 14: bivane.wire.v1.LagReport
-	(*LaggingVoter)(nil),      // 15: bivane.wire.v1.LaggingVoter
-	(*UnreachablePeers)(nil),  // 16: bivane.wire.v1.UnreachablePeers
-	(*Report)(nil),            // 17: bivane.wire.v1.Report
-	(*ReportBatch)(nil),       // 18: bivane.wire.v1.ReportBatch
-	(*Record)(nil),            // 19: bivane.wire.v1.Record
-	(*KeyedRecord)(nil),       // 20: bivane.wire.v1.KeyedRecord
-	(*Configuration)(nil),     // 21: bivane.wire.v1.Configuration
-	(*ClusterEntry)(nil),      // 22: bivane.wire.v1.ClusterEntry
+	(*CallProgress)(nil),      // 9: bivane.wire.v1.CallProgress
+	(*Outcome)(nil),           // 10: bivane.wire.v1.Outcome
+	(*Query)(nil),             // 11: bivane.wire.v1.Query
+	(*QueryBatch)(nil),        // 12: bivane.wire.v1.QueryBatch
+	(*StopToken)(nil),         // 13: bivane.wire.v1.StopToken
+	(*ComparisonRequest)(nil), // 14: bivane.wire.v1.ComparisonRequest
+	(*LagReport)(nil),         // 15: bivane.wire.v1.LagReport
+	(*LaggingVoter)(nil),      // 16: bivane.wire.v1.LaggingVoter
+	(*UnreachablePeers)(nil),  // 17: bivane.wire.v1.UnreachablePeers
+	(*Report)(nil),            // 18: bivane.wire.v1.Report
+	(*ReportBatch)(nil),       // 19: bivane.wire.v1.ReportBatch
+	(*Record)(nil),            // 20: bivane.wire.v1.Record
+	(*KeyedRecord)(nil),       // 21: bivane.wire.v1.KeyedRecord
+	(*Configuration)(nil),     // 22: bivane.wire.v1.Configuration
+	(*ClusterEntry)(nil),      // 23: bivane.wire.v1.ClusterEntry
 }
 var file_bivane_wire_v1_replication_proto_depIdxs = []int32{
 	3,  // 0: bivane.wire.v1.RaftMessage.entries:type_name -> bivane.wire.v1.Entry
 	0,  // 1: bivane.wire.v1.Signal.kind:type_name -> bivane.wire.v1.SignalKind
-	19, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
-	20, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
-	20, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
-	10, // 5: bivane.wire.v1.QueryBatch.queries:type_name -> bivane.wire.v1.Query
-	15, // 6: bivane.wire.v1.LagReport.voters:type_name -> bivane.wire.v1.LaggingVoter
+	20, // 2: bivane.wire.v1.Removal.record:type_name -> bivane.wire.v1.Record
+	21, // 3: bivane.wire.v1.Prepare.groups:type_name -> bivane.wire.v1.KeyedRecord
+	21, // 4: bivane.wire.v1.Start.groups:type_name -> bivane.wire.v1.KeyedRecord
+	11, // 5: bivane.wire.v1.QueryBatch.queries:type_name -> bivane.wire.v1.Query
+	16, // 6: bivane.wire.v1.LagReport.voters:type_name -> bivane.wire.v1.LaggingVoter
 	1,  // 7: bivane.wire.v1.Report.status:type_name -> bivane.wire.v1.ReplicaStatus
-	19, // 8: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
-	21, // 9: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
-	22, // 10: bivane.wire.v1.Report.shard_index:type_name -> bivane.wire.v1.ClusterEntry
-	17, // 11: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
+	20, // 8: bivane.wire.v1.Report.record:type_name -> bivane.wire.v1.Record
+	22, // 9: bivane.wire.v1.Report.pending:type_name -> bivane.wire.v1.Configuration
+	23, // 10: bivane.wire.v1.Report.shard_index:type_name -> bivane.wire.v1.ClusterEntry
+	18, // 11: bivane.wire.v1.ReportBatch.reports:type_name -> bivane.wire.v1.Report
 	2,  // 12: bivane.wire.v1.ReportBatch.matches:type_name -> bivane.wire.v1.FingerprintMatch
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
@@ -1661,7 +1700,7 @@ func file_bivane_wire_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_replication_proto_rawDesc), len(file_bivane_wire_v1_replication_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,6 +46,11 @@ type Call struct {
 	isExtended bool
 	// needsService is set if another node takes the request once the peer is avoided.
 	needsService bool
+	// frameNumber is that of the request on connection, or 0 while it is queued. progressAt is the last sign that it is running.
+	frameNumber uint64
+	progressAt  time.Duration
+	// progressExtension is the argument of ExtendWhileProgressing.
+	progressExtension time.Duration
 	// done is nil once the call has ended.
 	done func(*wire.Message, error)
 }
@@ -120,6 +125,9 @@ func (q *SendQueue) Call(request *wire.Message, timeout time.Duration, done func
 	t.byID[call.id] = call
 	if !p.IsSuspected() {
 		call.connection = q.enqueueMessage(&wire.Message{Key: request.Key, CallId: call.id, Body: request.Body})
+		if call.connection != nil && !call.connection.isBulk() {
+			call.frameNumber = call.connection.sent.lastMessageNumber
+		}
 	}
 	// enqueueMessage suspects a peer that fails the admission check.
 	if p.IsSuspected() {
@@ -127,11 +135,14 @@ func (q *SendQueue) Call(request *wire.Message, timeout time.Duration, done func
 		call.fail(ErrSuspected)
 		return call
 	}
-	extendedDeadline := t.env.Clock.Now() + maxExtensionFactor*timeout
+	startedAt := t.env.Clock.Now()
 	call.timer = t.env.Clock.AfterFunc(timeout, func() {
-		if call.isExtended && p.IsUnderLoad() && t.env.Clock.Now() < extendedDeadline {
+		switch elapsed := t.env.Clock.Now() - startedAt; {
+		case call.isExtended && p.IsUnderLoad() && elapsed < maxExtensionFactor*timeout:
 			call.timer.Reset(timeout)
-		} else {
+		case call.progressExtension > 0 && elapsed < timeout+call.progressExtension && call.IsProgressing():
+			call.timer.Reset(progressCheckInterval)
+		default:
 			call.finish(nil, ErrTimeout)
 		}
 	})

@@ -209,3 +209,21 @@ func TestQueuedRequestOfACancelledCallIsNotSent(t *testing.T) {
 	n.waitUntil(time.Minute, last.isDone)
 	require.Less(t, len(b.describeMessages()), 20, "only the first window leaves before its cancellation")
 }
+
+func TestCallIsExtendedOnlyWhileItsPeerReportsProgress(t *testing.T) {
+	n, a, b := startPair(t)
+	b.holdsCalls = true
+	result := &callResult{}
+	a.runTurn(func() {
+		a.getLink(b).Call(newMessage("", "slow"), time.Second, result.recordReply).ExtendWhileProgressing(time.Hour)
+	})
+	n.runFor(500 * time.Millisecond)
+	request := b.messages[len(b.messages)-1]
+	for range 10 {
+		b.runTurn(func() { b.getLink(a).ReportProgress(request) })
+		n.runFor(2500 * time.Millisecond)
+		require.False(t, result.isDone())
+	}
+	n.waitUntil(4*time.Second, result.isDone)
+	require.ErrorIs(t, result.err, link.ErrTimeout)
+}

@@ -136,7 +136,7 @@ func (p *Peer) deliverMessage(c *connection, message *wire.Message) {
 	}
 	if message.ReplyTo != 0 {
 		if call := p.calls.byID[message.ReplyTo]; call != nil {
-			call.finish(message, nil)
+			call.handleReply(message)
 		}
 		return
 	}

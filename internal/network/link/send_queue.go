@@ -195,6 +195,9 @@ func (q *SendQueue) sendMessage() int {
 	if next.stream != nil {
 		next.stream.lastNumber = next.connection.sent.getNextNumber()
 	}
+	if next.message.CallId != 0 {
+		q.peer.calls.byID[next.callID].frameNumber = next.connection.sent.getNextNumber()
+	}
 	next.connection.addToFrame(next.message, next.sizeBytes)
 	return next.sizeBytes
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/service"
 	"github.com/bivane/fabric/internal/serving/timing"
@@ -31,8 +32,8 @@ type arrival struct {
 	// network, so the request never expires here before it does at its sender.
 	receivedAt, deadline time.Duration
 	// extension is the result of GetExtension. Unless it is 0, stallTimer runs while the request waits at this node's replica.
-	extension  time.Duration
-	stallTimer *host.Timer
+	extension                 time.Duration
+	stallTimer, progressTimer *host.Timer
 	// admittedBytes is what the request holds of the memory budget.
 	admittedBytes int
 	// forwardCount includes the forwards from this node that failed (I5).
@@ -97,6 +98,9 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	if arrived.joinEarlierCopy() {
 		return
 	}
+	if arrived.extension > 0 {
+		arrived.reportProgress()
+	}
 	if from.IsSelf() {
 		// The request was admitted where it entered this node.
 		arrived.dispatchRequest()
@@ -152,6 +156,14 @@ func (a *arrival) dispatchRequest() {
 	}
 }
 
+// reportProgress keeps the sender's call alive until the request has its response.
+func (a *arrival) reportProgress() {
+	if clock := a.router.env.Clock; a.from.BootID() == a.fromBootID && clock.Now() < a.deadline+a.extension {
+		a.from.ReportProgress(a.message)
+		a.progressTimer = clock.AfterFunc(timeouts.ProgressNotice, a.reportProgress)
+	}
+}
+
 func (a *arrival) stopStallTimer() {
 	if a.stallTimer != nil {
 		a.stallTimer.Stop()
@@ -163,7 +175,9 @@ func (a *arrival) replyWithTimeout() {
 }
 
 func (a *arrival) replyToSender(response *wire.Response) {
-	a.stopStallTimer()
+	if a.stopStallTimer(); a.progressTimer != nil {
+		a.progressTimer.Stop() // It would keep the request's payload in memory.
+	}
 	a.releaseBytes()
 	a.addTiming(response)
 	response.IsThrottled, response.IsUnsent = a.isThrottled, false

@@ -46,11 +46,11 @@ func (t *route) callTarget(pending *pendingRequest, window *Window) {
 	pending.target, pending.attemptNumber, pending.sentAt = target, t.attemptNumber, now
 	pending.window = window
 	window.TakeSlot()
-	pending.call = target.GetQueue(class).Call(wire.NewRequestMessage(t.key, request), MaxTimeout+GetExtension(t.router.env, pending.sizeBytes), func(reply *wire.Message, _ error) {
+	pending.call = target.GetQueue(class).Call(wire.NewRequestMessage(t.key, request), MaxTimeout, func(reply *wire.Message, _ error) {
 		pending.endCall()
 		t.router.Windows.RecordResponse(target, request, window, pending.sentAt, reply.GetResponse())
 		t.handleResponse(pending, reply.GetResponse())
-	})
+	}).ExtendWhileProgressing(GetExtension(t.router.env, pending.sizeBytes))
 }
 
 // holdRequest reports whether a request waits for capacity, at the target or on the link to it. The later

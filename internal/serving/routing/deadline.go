@@ -10,13 +10,13 @@ import (
 
 // A large request outlasts its deadline for as long as it makes progress, which only the node that holds it can see. On its way
 // that is the link, which fails the call once its connection is silent. At the owner it is the commit of the request's parts, and
-// the owner answers with a timeout when that stops. So each node before the owner just waits for its call.
+// the owner answers with a timeout when that stops. Each node that holds the request tells its sender so, in case the answer is lost.
 const (
 	// largeRequestBytes exceeds every request, with its overhead, whose client gets no notice of progress from its gateway.
 	largeRequestBytes = 80 << 10
 	// nominalBytesPerSecond gives a large request the time in which it needs no progress.
 	nominalBytesPerSecond = 2 << 20
-	// minBytesPerSecond ends a call whose answer is lost, and a request that waits behind the commits of others for ever.
+	// minBytesPerSecond ends a request that waits behind the commits of others for ever.
 	minBytesPerSecond = 8 << 10
 	// stallTimeout is the time for one log entry of 128 KiB to reach two followers, which takes an uplink of 26 KiB/s.
 	stallTimeout, stallCheckInterval = 2 * timeouts.Request, time.Second

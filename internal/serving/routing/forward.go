@@ -127,7 +127,7 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 	owner := router.links.GetPeer(location.Owner(record))
 	a.forwardTarget, a.forwardedAt = owner, router.env.Clock.Now()
 	request.SetElapsed(router.env.Clock.Now() - a.receivedAt)
-	owner.Call(wire.NewRequestMessage(key, request), a.deadline+a.extension-router.env.Clock.Now(), func(reply *wire.Message, err error) {
+	owner.Call(wire.NewRequestMessage(key, request), a.deadline-router.env.Clock.Now(), func(reply *wire.Message, err error) {
 		response := reply.GetResponse()
 		a.forwardCount = max(a.forwardCount, response.GetForwardCount())
 		a.isInDoubt = response == nil || response.Error.IsRetryable()
@@ -148,7 +148,7 @@ func (a *arrival) forwardRequest(record *wire.Record) {
 			record = response.Record // It may be older, if it belongs to another group.
 		}
 		a.relayResponse(response, location.Newest(record, response.Record))
-	})
+	}).ExtendWhileProgressing(a.extension)
 }
 
 // assertProgress checks I5 on the requests themselves, because their versions are all that the next node knows.

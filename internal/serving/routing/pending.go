@@ -137,7 +137,7 @@ func (t *route) expireRequests() {
 		switch remaining := pending.receivedAt + timeouts.RequestDeadline - now; {
 		case remaining > 0:
 			t.expiryTimer.RunWithin(remaining)
-		case t.phase != routeBlocked && pending.call != nil && GetExtension(t.router.env, pending.sizeBytes) > 0:
+		case t.phase != routeBlocked && GetExtension(t.router.env, pending.sizeBytes) > 0 && pending.call.IsProgressing():
 			t.expiryTimer.RunWithin(maxRetryDelay)
 		case pending.deadline <= now || t.phase == routeBlocked:
 			expired = append(expired, pending)

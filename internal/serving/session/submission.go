@@ -111,8 +111,7 @@ func (s submission) callRouter(window *routing.Window) {
 	s.sentAt, request.FromGateway = m.env.Clock.Now(), true
 	request.SetElapsed(s.sentAt - s.receivedAt)
 	window.TakeSlot()
-	timeout := s.getRemainingTime() + routerMargin + routing.GetExtension(m.env, request.SizeVT())
-	peer.Call(wire.NewRequestMessage(s.key, request), timeout, func(reply *wire.Message, err error) {
+	peer.Call(wire.NewRequestMessage(s.key, request), s.getRemainingTime()+routerMargin, func(reply *wire.Message, err error) {
 		window.ReleaseSlot()
 		m.router.Windows.RecordResponse(peer, request, window, s.sentAt, reply.GetResponse())
 		if err == nil {
@@ -122,7 +121,7 @@ func (s submission) callRouter(window *routing.Window) {
 			next.HasAbandonedAttempt, s.isRetry = true, true
 			s.retryAfter(siteRetryDelay, next, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q did not answer: %v", peer.Node().Name, err))
 		}
-	}).FailWhenAvoided()
+	}).ExtendWhileProgressing(routing.GetExtension(m.env, request.SizeVT())).FailWhenAvoided()
 }
 
 func (s submission) handleResponse(response *wire.Response, responder *link.Peer) {
