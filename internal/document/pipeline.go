@@ -238,5 +238,11 @@ func (p *pendingReply) finish(isApplied bool) {
 		p.reply(response)
 		return
 	}
-	p.split.log.ReplyWhenConfirmed(p.reply, func() *wire.Response { return response })
+	p.split.log.ReplyWhenConfirmed(p.reply, func() *wire.Response {
+		// A leader that takes a retry before its first commit has not known these sites until now.
+		for _, ack := range response.Acks {
+			ack.StoredAt = p.split.log.StoredAt()
+		}
+		return response
+	})
 }

@@ -116,7 +116,8 @@ func TestRetryAfterARestartGetsItsOriginalAck(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "a")
 	owner := c.restartLastOwner()
-	c.appendEdits(0, 1, "a")
+	acks := c.appendEdits(0, 1, "a")
+	require.GreaterOrEqual(t, len(acks[0].StoredAt), 2)
 	require.Zero(t, getFabric(owner).Statistics().Routing.Redirects)
 	c.requireEdits([]string{"a"})
 }
