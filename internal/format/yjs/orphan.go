@@ -19,7 +19,11 @@ type orphanFinder struct {
 	path     []*orphanStatus
 }
 
+// newOrphanFinder returns nil if the document has only root types, as that of a plain text editor does.
 func newOrphanFinder(document *Document) *orphanFinder {
+	if !document.hasNestedContent() {
+		return nil
+	}
 	statuses := make(map[uint64][]orphanStatus, len(document.clients))
 	for client, state := range document.clients {
 		statuses[client] = make([]orphanStatus, len(state.blocks))
@@ -27,9 +31,25 @@ func newOrphanFinder(document *Document) *orphanFinder {
 	return &orphanFinder{document: document, statuses: statuses}
 }
 
+// hasNestedContent reports whether a block is collected, or names a nested type as its parent.
+func (d *Document) hasNestedContent() bool {
+	for _, state := range d.clients {
+		for index, next := range state.blocks {
+			yielder(d.Yield).countBlock(index)
+			if next.getKind() == kindGC || next.encoded[0]&(flagOrigin|flagRightOrigin) == 0 && next.decode().hasParent {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // isOrphan follows references from a block until one decides, and records the result for the whole
 // path. It does not recurse, because a path can be as long as the document.
 func (f *orphanFinder) isOrphan(client uint64, index int) bool {
+	if f == nil {
+		return false
+	}
 	result := statusUnknown
 	f.path = f.path[:0]
 	for result == statusUnknown {
