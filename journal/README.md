@@ -138,7 +138,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 ### Performance across the layers
 
 - [cpu-per-edit.md](decisions/cpu-per-edit.md): the CPU time of an edit on a typical node.
-- [one-processor.md](decisions/one-processor.md): one processor under light load, heartbeats, and the time of each kind of request.
+- [one-processor.md](decisions/one-processor.md): one processor under light load, heartbeats, and what bounds the CPU time of an edit.
+- [request-times.md](decisions/request-times.md): the time of every request against its floor.
 - [heap-size.md](decisions/heap-size.md): the collector's headroom, and the live heap of documents and connections.
 - [edit-path.md](decisions/edit-path.md): the CPU time of an edit on a saturated node.
 - [cost-of-fixes.md](decisions/cost-of-fixes.md): the saturated edit path before and after the fixes since the second release.

@@ -119,3 +119,37 @@ them the same interference, and ratios that repeat. Twelve such rounds gave:
 The changes won 10 of the 12 rounds and are kept. They save about 3%, so an edit still costs 9% more than at 4039bb0. Every build ran
 under the same load generator, so the Go client is not the cause. Not tried: smaller wire structs, and tracking small appends together
 in the flow control again (0.6% of the profile), which changes when a leader pauses.
+
+## The regression with 100,000 documents
+
+Release 0.1.0 reached 0.8 times the rate of JetStream's single stream, and 0.4.0 about 0.3. One run each, with the load generator on a fourth core of a busy machine:
+
+| `memory_mb` | acks/s | µs an edit | collector and write barriers | resident, three nodes |
+|---|---|---|---|---|
+| 1,024, the default | 21,000 | 110 | 36% | 2.7 GB |
+| 4,096 | 30,500 | 80 | 12% | 5.0 GB |
+
+So a third of the rate is the price of the memory budget, which 0.1.0 did not have: it took those 5 GB. A node has 520 MB in 3.2 million live objects, which leaves 75% of headroom. An edit allocates 7.8 KB in 63 objects
+on the three replicas together. While one node collects on its only core, the closed loop waits for it, and the others idle.
+
+| change | share of the profile before | 1,000 documents, simultaneous runs |
+|---|---|---|
+| A message's sender is authenticated by the replica's endpoint, and not by the configuration | 2.6% | 32.2 to 31.1, and 36.4 to 35.0 µs |
+| A new replica's state says that it has no checkpoint, which saves a read of the store | 4.2% | It was in the same build, but acts only on each document's first edits |
+| The log reuses two buffers instead of one | 6 to 10% of the allocated bytes | 31.1 to 31.2, and 35.0 to 35.3 µs. Resident memory fell by a tenth |
+
+With 100,000 documents the first two gave 110 and 106 µs in consecutive runs, which is within their noise. The first version of the third reused no buffer at all, because Go evaluates `slices.Delete`
+before an index expression of the same assignment. The allocation profile showed that, and no test did.
+
+**What stands in the way.** Twice JetStream's rate allows 15 µs an edit. Without any collection, the profile with 4,096 MiB leaves 70 µs:
+
+| | share |
+|---|---|
+| Raft messages, from the lookup of the replica to the applied edit | 30% |
+| The session, the router and the ordering of the append | 16% |
+| Proposals, and the owner's log | 10% |
+| Page faults and the clearing of new memory, within those | 7% |
+| System calls | 6% |
+
+No function of ours is above 2% by itself. The time goes to the first read of each of a document's objects, which are in no cache. Reaching the bound needs one flat record for each document and
+messages that are never decoded into objects, which is another implementation of the edit path.

@@ -24,6 +24,12 @@ Each row is one run on a busy machine.
 The last row is kept. Lowering the goal to the present heap had started collections on [one processor](one-processor.md). A fixed 50% is as small, but
 makes a saturated node collect four times as often. The price is the collector's 6% of the CPU time, where 200% cost 1 to 4%, and more while the heap grows. Busy nodes of a full-size run had 10%.
 
+**A saturated node** gives the collector 2% instead. At 12,500 keystrokes/s on one core, three alternating runs had a delivery p99 of 86, 82 and 54 ms with 6%, and 57, 43 and 48 ms with 2%.
+The three nodes then had 290 and 350 MiB resident. `tools/jetstream-bench` with 1,000 documents showed no gain (111 to 118 thousand acks/s against 102 to 127), and took 685 MiB instead of 415. Memory at 1,000 keystrokes/s is unchanged.
+
+With 5,000 documents, a collection takes the owner 220 to 260 ms of CPU time, which is a quarter of its core for 0.8 s. That sets the highest rate with a p99 below 50 ms. We suspected assists, and planned to start collections
+early. But `gctrace` shows assists for only 1 to 3% of most cycles, so that was not built.
+
 ## Live objects
 
 | change | gain |
@@ -40,5 +46,4 @@ three feeds have 1.9 KB, the replica with its state and progress 2.7, the split 
 object is above a tenth of it. Reaching the bound means unloading the replica and the feeds of an idle document while its session stays open.
 
 The same objects bound `tools/jetstream-bench` with 100,000 documents. On four cores that the load generator shared, an edit took 110 to 131 µs against
-JetStream's 29, for 18,000 to 21,000 acks/s against 65,000. The collector had 15 to 25%, and no other function was above 3%.
-A follower's first entry of a new document also looks for an absent checkpoint in the store, which is 4.6% of that run.
+JetStream's 29, for 18,000 to 21,000 acks/s against 65,000. The collector had 15 to 25%, and no other function was above 3%. [The edit path](edit-path.md#the-regression-with-100000-documents) has the profile.

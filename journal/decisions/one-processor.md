@@ -31,6 +31,7 @@ their ratios repeat within 1 to 3%. Each pair below is such a run. *Typical* is 
 | Heartbeats instead of pings, with raw calls in `Yield` and fewer checks of active links. These three were timed only together | typical | 1,205 to 1,075 | 15.6 to 13.1 |
 | Idle workers for the gateway's tasks and deliveries, instead of a new goroutine and stack for each | keystrokes | 712 to 680, and 661 to 631 | |
 | [Spare appends](cpu-per-edit.md) also when a sync outlasts the RTT | keystrokes | 680 to 626, 631 to 576, 489 to 452, 586 to 520, 816 to 747 | |
+| `TCP_INFO` as a raw system call | typical | 1,346 to 1,247 | |
 | Deadlines inside the clock's heap, and one `TCP_INFO` for each run of a reader | | Not timed. They were 1.6 and 1.5% of a saturated node's profile | |
 
 [Performance](../../docs/performance.md#a-typical-node) has the sum.
@@ -46,6 +47,10 @@ A node that is stopped for half of every 60 ms switches at once. The same nodes 
 **Heartbeats.** The budget of 220 pings a second was a quarter of a typical node's wake-ups. A node now writes to those clients in one pass.
 It does so only after a client has used the short interval, so that a hidden page's radio can sleep.
 
+**`TCP_INFO`.** A node asks the kernel how long each client message has waited. A check was meant to limit that to the time after a stall, but its two intervals were
+equal, so it was always true. The call went through the runtime's ordinary wrapper, and so woke the monitor thread for every edit. `perf` showed that, where Go's profiler, which does not sample that
+thread, showed 2%. The check is deleted, because the raw call is cheap and no test has ever run with a check that works. The monitor thread fell from 3.4 to 1.4% of the samples.
+
 ## Rejected
 
 | idea | result |
@@ -53,6 +58,7 @@ It does so only after a client has used the short interval, so that a hidden pag
 | Polling only every 2 ms, as a network card moderates its interrupts | 525 to 393 µs at 1,000 keystrokes/s, but the median delivery rose from 1.1 to 5.4 ms. A saturated node batches anyway, so it adds no capacity. The prototype was not committed |
 | Profile-guided optimization, with profiles of real machines | 1.0 to 1.7% in four pairs, for 4 minutes of CPU in each clean build |
 | One check of the watchdog after a short turn, instead of 3 s of checks | With one idle worker it gave 1,460 to 1,363 µs, but it caused a false failover in `TestEachLoadSlowsASiteWithoutACollapse` |
+| `sendto` and `recvfrom`, which skip the file layer's checks | 1,247 to 1,256 µs. The cache misses moved into the socket layer |
 | Keeping the last quorum's follower when two RTTs are within 0.5 ms | 520 to 547, and 747 to 752 µs |
 | Spare appends, judged by consecutive runs | They showed no gain, and the change was dropped until the simultaneous runs |
 
@@ -94,16 +100,3 @@ A third of that load ran on four cores of a busy machine, one run after another:
 Each row's figures are single runs. Such a node gained 30% from the scaler and the heartbeats, and has lost that again. The first pacer cost half of it, and caused moves. The present one
 shows no such cost. The likely cause now is the scaler's rule for delays, which a busy machine triggers all the time; bounds of 25 ms instead of 3 and 10 are untried. The cause of the remaining moves is unknown. While the clients
 dialled their standbys, TLS handshakes were 27% of the busiest node's profile.
-
-## Requests
-
-Each request was timed on three local nodes with data in memory, on documents of 100 edits, 200,000 edits, 32 MB, and Yjs states of 20 and 280 KB.
-On the small ones most take 0.4 to 1.3 ms, which is the floor of a quorum's answer. None of the following was fixed.
-
-| request | median, ms | estimated floor | cause |
-|---|---|---|---|
-| A `PATCH` of 10 bytes on the Yjs state of 280 KB | 10 to 19 | 1 | `PlanMerge` encodes the whole document, to find derived deletions and the compacted size |
-| A listing of 10 documents | 18 | 2 | It asks all home shards |
-| A copy of 32 MB | 1,170 | 150 | Not profiled |
-| An append of 4 MB | 70 | 15 | Copies, page faults and the flush on three replicas, none above 10% |
-| An open of 200,000 edits | 85 to 150 | 30 | The nodes use only 35 to 45 ms of CPU time |
