@@ -67,6 +67,35 @@ The three goals are still missed. The five nodes now have 16% to 28% of the work
 - A voter of a later rank used to wake the owner's documents after 20 s, just ahead of the owner's own sweep. It now waits while another voter leads batches.
 - A batch must report its records to the router, as a loaded replica does. Without that, a new owner followed its own stale route, and an open took four round trips.
 
+## Smaller costs
+
+Single runs of about 50,000 repairs on four cores of a busy machine went from 600 to 625 µs, in three runs, to 520, in one. A run between them, with only the first two rows and a defect in the third, took 608.
+Such runs differ by a tenth, so each gain is read from the profile.
+
+| change | µs for a repair, before and after |
+|---|---|
+| The retained copies get the filter of the forwarding pointers, so a new replica reads nothing and writes no tombstone | 23; none |
+| A claimed state is compacted for the resident catalog once, instead of at each of its steps | 22; about 9 |
+| The log reuses the buffers of both frames that are in progress | 10, and 13% of the allocated bytes; none |
+
+A state's values and its log could not share one scan, because the Bloom filters index them apart. Recycling the memtables' chunks would save a fifth of the allocated bytes, and was not tried: scans hand out slices of them.
+
+## The typist on one processor
+
+These runs gave the typist's owner and its nearest follower a core each, and the other four nodes two cores together. Each is one run of 50,000 documents. `bivane status` ran without a pause.
+
+| ack p50, p90 and p99, ms | idle | status | repair |
+|---|---|---|---|
+| As built | 6.3, 6.6, 7.9 | 6.8, 10.9, 14.8 | 7.0, 13.7, 26.6 |
+| Almost no collections (`GOGC=1000`) | 6.4, 7.1, 8.3 | 7.0, 9.6, 15.5 | 6.7, 12.5, 22.3 |
+
+With all six nodes on four cores, status had a p99 of 20 to 23 ms, most of which was thus the wait for a core. The collector was the wrong guess for a repair: it explains only 4 of 19 ms.
+
+An ack passes through Go's network poller about eight times, for sockets, syncs and the emulated delays. On one processor Go polls only when no goroutine is runnable, or after 10 ms. In a trace of a repair, with six nodes on four cores,
+18% of the time was over 1 ms before the next poll, 6% over 3 ms, and 3% over 5 ms. No single step causes that. By the thread's CPU time, a node had 11 turns above 2 ms and one above 4 ms in a second. To a turn come the decoding of a batch's frame,
+the log's write, a slice of a flush, and the collector's marking and sweeping. Eight waits within 10 ms would need all of those together below about 1 ms, and so much smaller batches, whose fixed costs are already a fifth of a repair.
+On one processor the bounds on the rate and on the typist therefore conflict.
+
 ## What stands in the way
 
 The store takes half of the time. This profile has 43,000 repairs on a busy machine, in µs for each:
@@ -80,6 +109,7 @@ The store takes half of the time. This profile has 43,000 repairs on a busy mach
 | The network, and two commits in the home shard | 140 | A sweep's batch shares them, more so with more documents |
 | Everything else, mostly the collector and decoding | 160 | |
 
-A typist's p99 did not change, although no event of a batch should take a millisecond. On one processor the collector, flushes and compactions share the core with the event loop, which is the likely cause, and was not traced again.
+The profile predates the smaller costs above, and is otherwise as flat as before. A repair still writes about 18 KB to memtables, a third of it for the two commits in five replicas of the home shard.
+Storing the last two configurations in one step would save about 80 µs. It changes a rule of consensus, because a later owner could then publish the end of the move before the new voter knows of it.
 
 The voter that is next in rank owns each document that a client opens after the failure, and repairs it as a loaded one. `destroy-stored` opens all of them with its polls, so its repairs are ordinary ones, and were not spread. They ended after 39 s in one run.
