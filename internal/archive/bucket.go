@@ -103,7 +103,7 @@ func formatMarkerKey(prefix string, archiveID uint64) string {
 func createMarker(store host.ObjectStore, prefix string, archiveID uint64) (uint64, error) {
 	var existingID uint64
 	// A directory cannot be listed before its first object, and an unneeded marker is harmless.
-	_ = store.ScanKeys(fmt.Sprintf("%s%08x", prefix, archiveID>>32), "", func(key string, _ time.Time) bool {
+	_ = store.ScanKeys(fmt.Sprintf("%s%08x", prefix, archiveID>>32), "", func(key string, _ host.StoredAtFunc) bool {
 		if parsed, err := strconv.ParseUint(strings.TrimPrefix(key, prefix), 16, 64); err == nil {
 			existingID = parsed
 		}

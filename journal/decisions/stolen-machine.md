@@ -71,7 +71,7 @@ a backdated base or tombstone had the next sweep delete everything before it, an
 | Ask operators to turn on the bucket's versioning | Complete, but not a default, and a directory has none. It remains the remedy for a stolen archiver |
 | A hash of the content in each name | Nothing is replaced, but uploading the same bytes again renews an object's time |
 | `If-None-Match` on each write | Costs nothing, but some compatible servers refuse it and others ignore it |
-| **Read before each write, and expire by the bucket's own times** | Chosen. It adds one request that finds nothing to each upload. `restore --stored-before` uses the same times |
+| **Read before each write, and expire by the bucket's own times** | Chosen. It adds one request that finds nothing to each upload. `restore --stored-before` uses the same times. A directory reads a time only on demand, because reading all took a version of a document with 24,000 objects from 85 to 160 ms |
 
 ## Shard commands and relayed transfers
 

@@ -11,7 +11,7 @@ import (
 func (l *Listing) selectStoredBy(cutoffMs int64) *Listing {
 	earlier := &Listing{}
 	for index, name := range l.names {
-		if l.storedAtMs[index] <= cutoffMs {
+		if l.storedAt[index]().UnixMilli() <= cutoffMs {
 			earlier.names = append(earlier.names, name)
 		}
 	}

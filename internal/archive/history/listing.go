@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bivane/fabric/internal/archive/object"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -20,15 +19,15 @@ type Listing struct {
 	ClusterID  uint64
 	DocumentID string
 	names      []*wire.ObjectName
-	// storedAtMs has, for each of names, the time at which the store received the object.
-	storedAtMs []int64
+	// storedAt has an element for each of names.
+	storedAt []host.StoredAtFunc
 }
 
 // ListDocument returns a listing without names if the archive lacks the document.
 func ListDocument(store host.ObjectStore, clusterID uint64, documentID string) (*Listing, error) {
 	listing := &Listing{store: store, ClusterID: clusterID, DocumentID: documentID}
 	return listing, ScanDocuments(store, listing.GetPrefix(), "", func(found *Listing) bool {
-		listing.names, listing.storedAtMs = found.names, found.storedAtMs
+		listing.names, listing.storedAt = found.names, found.storedAt
 		return true
 	})
 }
@@ -36,7 +35,7 @@ func ListDocument(store host.ObjectStore, clusterID uint64, documentID string) (
 // ScanDocuments visits the documents whose keys have prefix and follow afterKey, in the order of their keys, until visit returns false.
 func ScanDocuments(store host.ObjectStore, prefix, afterKey string, visit func(*Listing) bool) error {
 	var current *Listing
-	err := store.ScanKeys(prefix, afterKey, func(key string, storedAt time.Time) bool {
+	err := store.ScanKeys(prefix, afterKey, func(key string, getStoredAt host.StoredAtFunc) bool {
 		documentID, name := object.ParseKey(key)
 		if name == nil {
 			return true
@@ -49,7 +48,7 @@ func ScanDocuments(store host.ObjectStore, prefix, afterKey string, visit func(*
 		if current == nil {
 			current = &Listing{store: store, ClusterID: object.ParseClusterID(key), DocumentID: documentID}
 		}
-		current.names, current.storedAtMs = append(current.names, name), append(current.storedAtMs, storedAt.UnixMilli())
+		current.names, current.storedAt = append(current.names, name), append(current.storedAt, getStoredAt)
 		return true
 	})
 	if err == nil && current != nil {
@@ -62,7 +61,7 @@ func ScanDocuments(store host.ObjectStore, prefix, afterKey string, visit func(*
 func ListClusters(store host.ObjectStore) (clusterIDs []uint64, err error) {
 	for afterKey, hasMore := "", true; hasMore && err == nil; {
 		hasMore = false
-		err = store.ScanKeys("", afterKey, func(key string, _ time.Time) bool {
+		err = store.ScanKeys("", afterKey, func(key string, _ host.StoredAtFunc) bool {
 			_, name := object.ParseKey(key)
 			if clusterID := object.ParseClusterID(key); name != nil && !slices.Contains(clusterIDs, clusterID) {
 				clusterIDs, afterKey, hasMore = append(clusterIDs, clusterID), SkipPrefix(object.FormatClusterPrefix(clusterID)), true

@@ -17,6 +17,8 @@ type earlierStore struct {
 	limit time.Time
 }
 
-func (s earlierStore) ScanKeys(prefix, afterKey string, visit func(string, time.Time) bool) error {
-	return s.ObjectStore.ScanKeys(prefix, afterKey, func(key string, storedAt time.Time) bool { return !storedAt.Before(s.limit) || visit(key, storedAt) })
+func (s earlierStore) ScanKeys(prefix, afterKey string, visit func(string, host.StoredAtFunc) bool) error {
+	return s.ObjectStore.ScanKeys(prefix, afterKey, func(key string, getStoredAt host.StoredAtFunc) bool {
+		return !getStoredAt().Before(s.limit) || visit(key, getStoredAt)
+	})
 }

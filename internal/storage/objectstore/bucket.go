@@ -111,7 +111,7 @@ func (b *bucket) GetObjects(keys []string) ([][]byte, error) {
 }
 
 // ScanKeys implements host.ObjectStore.
-func (b *bucket) ScanKeys(prefix, afterKey string, visit func(key string, storedAt time.Time) bool) error {
+func (b *bucket) ScanKeys(prefix, afterKey string, visit func(string, host.StoredAtFunc) bool) error {
 	input := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.prefix + prefix)}
 	if afterKey != "" {
 		input.StartAfter = new(b.prefix + afterKey)
@@ -123,7 +123,7 @@ func (b *bucket) ScanKeys(prefix, afterKey string, visit func(key string, stored
 			return err
 		}
 		for _, listed := range page.Contents {
-			if !visit(strings.TrimPrefix(*listed.Key, b.prefix), aws.ToTime(listed.LastModified)) {
+			if !visit(strings.TrimPrefix(*listed.Key, b.prefix), func() time.Time { return aws.ToTime(listed.LastModified) }) {
 				return nil
 			}
 		}

@@ -82,7 +82,7 @@ func (d directory) GetObjects(keys []string) ([][]byte, error) {
 }
 
 // ScanKeys implements host.ObjectStore.
-func (d directory) ScanKeys(prefix, afterKey string, visit func(key string, storedAt time.Time) bool) error {
+func (d directory) ScanKeys(prefix, afterKey string, visit func(string, host.StoredAtFunc) bool) error {
 	// A missing root is not an empty archive: the path may be wrong, or a volume not mounted.
 	if _, err := os.Stat(string(d)); err != nil {
 		return err
@@ -93,7 +93,7 @@ func (d directory) ScanKeys(prefix, afterKey string, visit func(key string, stor
 }
 
 // scanDirectory takes a parent that is empty or ends with a slash.
-func (d directory) scanDirectory(parent, prefix, afterKey string, visit func(string, time.Time) bool) (isStopped bool, err error) {
+func (d directory) scanDirectory(parent, prefix, afterKey string, visit func(string, host.StoredAtFunc) bool) (isStopped bool, err error) {
 	entries, err := os.ReadDir(d.getPath(parent))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -113,13 +113,21 @@ func (d directory) scanDirectory(parent, prefix, afterKey string, visit func(str
 	for index := 0; index < len(keys) && !isStopped && err == nil; index++ {
 		if strings.HasSuffix(keys[index], "/") {
 			isStopped, err = d.scanDirectory(keys[index], prefix, afterKey, visit)
-		} else if info, statErr := os.Stat(d.getPath(keys[index])); statErr == nil {
-			isStopped = !visit(keys[index], info.ModTime())
-		} else if !errors.Is(statErr, fs.ErrNotExist) {
-			err = statErr
+		} else {
+			key := keys[index]
+			isStopped = !visit(key, func() time.Time { return d.getStoredAt(key) })
 		}
 	}
 	return isStopped, err
+}
+
+// getStoredAt takes as long as listing the key, so only its users call it. An object that has vanished counts as new, which expires nothing.
+func (d directory) getStoredAt(key string) time.Time {
+	info, err := os.Stat(d.getPath(key))
+	if err != nil {
+		return time.Now()
+	}
+	return info.ModTime()
 }
 
 // DeleteObjects implements host.ObjectStore.

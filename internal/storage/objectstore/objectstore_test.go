@@ -39,9 +39,9 @@ func TestDirectory(t *testing.T) {
 }
 
 func listKeys(t *testing.T, store host.ObjectStore, prefix, afterKey string) (keys []string) {
-	require.NoError(t, store.ScanKeys(prefix, afterKey, func(key string, storedAt time.Time) bool {
+	require.NoError(t, store.ScanKeys(prefix, afterKey, func(key string, getStoredAt host.StoredAtFunc) bool {
 		if _, isSimulated := store.(*world.ObjectStore); !isSimulated {
-			require.WithinDuration(t, time.Now(), storedAt, time.Hour)
+			require.WithinDuration(t, time.Now(), getStoredAt(), time.Hour)
 		}
 		keys = append(keys, key)
 		return true

@@ -87,12 +87,12 @@ func (s *ObjectStore) GetObjects(keys []string) (objects [][]byte, err error) {
 }
 
 // ScanKeys implements host.ObjectStore.
-func (s *ObjectStore) ScanKeys(prefix, afterKey string, visit func(key string, storedAt time.Time) bool) error {
+func (s *ObjectStore) ScanKeys(prefix, afterKey string, visit func(string, host.StoredAtFunc) bool) error {
 	if err := s.drawFault(s.Faults.Lost); err != nil {
 		return err
 	}
 	s.objects.Ascend(max(prefix, afterKey+"\x00"), func(key string, stored storedObject) bool {
-		return strings.HasPrefix(key, prefix) && visit(key, stored.storedAt)
+		return strings.HasPrefix(key, prefix) && visit(key, func() time.Time { return stored.storedAt })
 	})
 	return nil
 }
