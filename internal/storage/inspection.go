@@ -50,7 +50,7 @@ func (i *inspection) getLastNumber() uint64 { return i.flushedNumber + uint64(le
 
 func (i *inspection) readManifest() error {
 	options := i.tables.options.Clone()
-	options.ReadOnly, options.DisableTableStats = true, true
+	options.ReadOnly, options.DisableTableStats, options.Experimental.CompactionScheduler = true, true, nil
 	db, err := pebble.Open(i.tables.path, options)
 	var errno syscall.Errno
 	switch {

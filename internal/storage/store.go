@@ -84,8 +84,8 @@ type Store struct {
 	// isCommitBlocked is set while Commit waits for a flush.
 	isCommitBlocked atomic.Bool
 
-	// growCache lifts the limit of startCacheBytes.
-	growCache func()
+	// endStart lifts the limit of startCacheBytes, and lets compactions run.
+	endStart func()
 	// opened is closed when Open succeeds.
 	opened         chan struct{}
 	draining       <-chan struct{}
@@ -124,14 +124,18 @@ func Open(config Config) (*Store, error) {
 	}
 	// Pebble holds its own reference.
 	defer s.cache.Unref()
-	s.growCache = sync.OnceFunc(s.cache.Reserve(int(max(0, config.CacheBytes-startCacheBytes))))
+	scheduler, growCache := &compactionScheduler{}, s.cache.Reserve(int(max(0, config.CacheBytes-startCacheBytes)))
+	s.endStart = sync.OnceFunc(func() {
+		growCache()
+		scheduler.enableGrants()
+	})
 	ctx, cancel := context.WithCancel(context.Background())
 	s.opened, s.draining, s.stopGoroutines = make(chan struct{}), ctx.Done(), cancel
 	s.compactions = &compactionLimitFS{FS: s.checksums, directory: config.Directory, space: space, draining: s.draining, logger: config.Logger}
 	s.compactions.warnings.Interval = abortWarningInterval
 	fs, backgroundDamage := &yieldingFS{FS: s.compactions, getCompactionInterval: s.getCompactionInterval}, make(chan *blockError, 1)
 	options := buildOptions(config, fs, backgroundDamage, fail)
-	options.Cache, options.Lock = s.cache, lock
+	options.Cache, options.Lock, options.Experimental.CompactionScheduler = s.cache, lock, scheduler
 	space.limitCompactions(options)
 	s.eraser = &eraser{
 		patcher: patcher{s.checksums, config.Directory}, pacer: pacer{getInterval: config.GetInterval},
@@ -240,7 +244,7 @@ func (s *Store) addWrite(kind recordKind, key, value []byte) {
 
 // Commit implements host.Store. It blocks only while the store's share of Config.MemoryBytes waits for the disk.
 func (s *Store) Commit(syncID uint64) {
-	s.growCache()
+	s.endStart()
 	s.fail.check(s.base.closeSpareIterator())
 	s.releaseFlushedMemtables()
 	if len(s.erasures.running) > 0 {

@@ -270,3 +270,21 @@ func TestReadsBeforeTheFirstCommitDoNotFillTheCache(t *testing.T) {
 	s.Commit(0)
 	require.GreaterOrEqual(t, measureCacheAfterScan(), int64(valueCount*valueBytes))
 }
+
+func TestCompactionsWaitForTheFirstCommit(t *testing.T) {
+	const compactedSublevelCount = 16
+	fs := vfs.NewMem()
+	for {
+		// Each start flushes one table into level 0.
+		s := openStore(t, fs)
+		metrics := s.Metrics()
+		require.Zero(t, metrics.Compact.Count+metrics.Compact.NumInProgress)
+		s.fill("k", 2, 100)
+		if metrics.Levels[0].Sublevels >= compactedSublevelCount {
+			require.Eventually(t, func() bool { return s.Metrics().Compact.Count > 0 }, time.Minute, time.Millisecond)
+			s.close()
+			return
+		}
+		s.close()
+	}
+}
