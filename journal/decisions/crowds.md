@@ -11,7 +11,7 @@ The outage and the start together also exceeded the 25 s after which closed docu
 ## The start
 
 One profile had caught the last 5 s of a start. The process ran for 46% of that time, and 41% of its samples were in three functions that first touch a page: `calloc`, `memclr` and the initialization of a span.
-On the development machine, which is the same kind of virtual machine, the first touch of 512 MB took 0.5 ms for each MB of small pages and 3.2 ms with huge ones. So the start is limited by the memory that it touches.
+On the development machine, which is the same kind of virtual machine, the first touch of 512 MB took 0.5 ms for each MB of small pages and 3.2 ms with huge ones. So that part of the start is limited by the memory that it touches.
 
 These are starts with 120,000 replicas, a log of 45 MB and `memory_mb = 3072`. Each row adds to the one before.
 
@@ -24,11 +24,20 @@ These are starts with 120,000 replicas, a log of 45 MB and `memory_mb = 3072`. E
 
 The last row costs about 0.15 s of CPU time, so it pays above 3 ms for each MB.
 
+A larger node, with about 380,000 replicas and killed just after its load, showed a second cause. `pebble.Open` starts the compaction that the crash has interrupted, and then waits for it before it lists the obsolete files.
+The store now has its own `CompactionScheduler`, which grants nothing before the first commit. Pebble's cannot be wrapped, and its limit on concurrent compactions must be above 0.
+
+| three starts each, on a busy machine | opening the store, s | whole start, s | peak RSS, MB |
+|---|---|---|---|
+| Before | 2.0 to 3.1 | 3.3 to 5.6 | 690 to 696 |
+| With less memory | 2.1 to 3.0 | 3.1 to 4.3 | 209 to 220 |
+| And without the compaction | 0.4 to 0.5 | 1.5 to 1.7 | 202 to 210 |
+
 The peer port now stays closed until the event loop runs. A node that had started first waited 1.6 s for the handshakes of its site's other nodes, and each of those later took the abandoned connections for an isolation.
 
 - **Wrong guess:** the second processor of the catalog's load. Its batches wait for each other, but never for longer than one processor would take.
 - **Dropped:** flushing the log after the start. It competed with the catalog for the two processors, gained nothing, and kept the log's pages in use.
-- **Not built:** a start that does not read the catalog. It still takes about 2.5 µs for each replica. Recovery, readiness and the links all need the counts of the whole catalog, and each would need a state for "not known yet".
+- **Not built:** a start that does not read the catalog. It still takes about 3 µs for each replica. Recovery, readiness and the links all need the counts of the whole catalog, and each would need a state for "not known yet".
 
 ## Readiness
 
@@ -57,6 +66,18 @@ when somebody starts to type there. It cannot know that, and the spread is what 
 Three further changes have no measurement of their own. The fixed delay of up to 500 ms for idle clients became a sixteenth of the spread. The slower warnings apply only after the first thousand.
 A client with recent edits asks to be warned early, because after a silent failure listeners depend on the warning.
 
+All changes together ran against 4b65043c on a quiet machine, alternately and three times. The cells have the range of the p99 in ms, for about 280, 150 and 75 documents, or 44, 44 and 13 in the last row.
+
+| scenario | typists, before and after | listeners | y-websocket |
+|---|---|---|---|
+| `faults/crowd-failover` on 4 cores | 1,588 to 2,056; 806 to 900 | 2,416 to 5,808; 2,336 to 2,720 | 2,683 to 6,762; 3,703 to 3,941 |
+| On 8 cores | 760 to 1,736; 441 to 505 | 2,080 to 3,160; 1,536 to 1,808 | 2,336 to 3,328; 2,268 to 3,573 |
+| On 4 cores without standbys | 1,696 to 2,360; 1,060 to 1,160 | 3,168 to 3,848; 2,672 to 3,728 | 3,591 to 4,542; 3,033 to 3,769 |
+| `faults/listener-failover`, 1,000 clients | 234 to 274; 297 to 352 | 493 to 582; 367 to 414 | 395 to 479; 419 to 461 |
+
+The p99 of y-websocket has not gained, because it is that of quiet clients. In the small crowd, typists lose about 60 ms to the listeners that now come sooner.
+
 - **Rejected:** taking the standby as soon as the client's own site refuses. After a change of the client's network the standby is dead too, and the client would leave its site without evidence.
 - **Rejected:** a fixed wait for the standby's warning. When only a load balancer has failed, no warning comes.
+- **Rejected:** taking the standby when a node stops gracefully. The site's other nodes work, and its documents would move away and back.
 - **Not built:** returning clients each try a handshake every 4 to 30 s while their site recovers, which was 12 to 27% of its nodes' CPU time. Their current node knows of that recovery and could tell them.
