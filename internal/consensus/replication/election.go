@@ -182,13 +182,20 @@ func (e *election) startCampaign() {
 	}
 	// The last owner skips the pre-vote. Any later leader already has the next term or a higher
 	// one, so this cannot depose it. A voter that recovered later would find its vote in that term spent (I8).
-	isLastOwner := r.Record().OwnerId == r.ID() && r.Record().Epoch == r.Term()
-	if !isLastOwner || r.core.Role() != raft.RoleFollower || !r.endpoints.hasQuorum((*endpoint).canAnswer) {
+	if !r.hasLedTerm() || r.core.Role() != raft.RoleFollower || !r.endpoints.hasQuorum((*endpoint).canAnswer) {
 		e.extendAttempt(attemptMargin)
 		e.startPreVote()
 	} else if !r.resumeTerm() {
 		e.campaignWithoutPreVote()
 	}
+}
+
+// hasLedTerm reports whether the replica is the last owner, and no other can lead its present term. The stored record of a
+// new document has the epoch before its founding term until the first checkpoint.
+func (r *Replica) hasLedTerm() bool {
+	record := r.Record()
+	isFounder := record.Epoch == location.GetFirstEpoch(record.Configuration) && getFoundingTerm(r.key, record) == r.Term()
+	return record.OwnerId == r.ID() && (record.Epoch == r.Term() || isFounder)
 }
 
 func (e *election) startPreVote() {
