@@ -27,7 +27,7 @@ type endpoint struct {
 	queuedEvent linkEvent
 	// absentBootID is the boot of the member's node that has started without it (I7), or 0.
 	absentBootID uint64
-	// responderBootID is the boot to which the member's vote or progress applies, or 0. Only a home shard uses it.
+	// responderBootID is the boot to which the member's vote or progress applies, or 0. In a document only a survey sets it.
 	responderBootID uint64
 	stall           stall
 	// spareQueue is set if it may hold an append for the member.

@@ -81,11 +81,12 @@ func (e *Engine) handleWhileClosed(from *link.Peer, key string, message *wire.Ra
 		return false
 	}
 	if e.catalog.IsRecovering(state) {
-		if !message.Urgent {
+		isDropped := !message.Urgent && !isSmallAppend(message)
+		if isDropped {
 			e.reportUnknownSender(key, state, from, message)
 			e.handler.HandleUnrecovered()
 		}
-		return !message.Urgent
+		return isDropped
 	}
 	if e.appendWhileClosed(from, key, state, message) {
 		return true
@@ -125,8 +126,10 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 	}
 	if replica.IsRecovering() {
 		e.reportUnknownSender(key, replica.state, from, message)
-		if message.Urgent {
+		if message.Urgent || replica.deferred == nil && isSmallAppend(message) {
 			replica.deferred = &deferredMessage{from, from.BootID(), message.CloneVT()}
+		}
+		if message.Urgent {
 			e.handler.HandleRecoveryDemand(key)
 		} else {
 			e.handler.HandleUnrecovered()

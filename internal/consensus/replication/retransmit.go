@@ -76,7 +76,11 @@ func retryIfStalled(r *Replica, member *endpoint, matchIndex uint64) {
 	}
 	interval := max(timeouts.Retransmission, 2*r.endpoints.getMaxRTT())
 	if !r.core.Leader().HasPendingReads() && !r.sender.isWaitingFor(member) {
-		interval = min(interval<<period.retryCount, timeouts.Retransmission<<maxBackoffCount)
+		backoffCount := period.retryCount
+		if member.peer.IsRecovering() && member.responderBootID != member.peer.BootID() {
+			backoffCount = maxBackoffCount // The member answers nothing before its survey has asked this leader.
+		}
+		interval = min(interval<<backoffCount, timeouts.Retransmission<<maxBackoffCount)
 	}
 	// Until the link has delivered the last message, a heartbeat would only wait behind it.
 	if clock.Now()-period.waitingSince >= interval && !member.peer.IsInTransit(r.key, period.waitingSince) {
