@@ -23,14 +23,8 @@ func (l *Leader) broadcastAppend(allowsEmpty bool) {
 	}
 }
 
-// SendFirstAppends sends what Transport.HoldsFirstAppend has held back, unless Propose has. Unless announcesCommit
-// is set, the followers learn of the first commit only with the next entry or the close.
-func (l *Leader) SendFirstAppends(announcesCommit bool) {
-	if !announcesCommit {
-		l.announcedIndex = 0
-	}
-	l.broadcastAppend(false)
-}
+// SendFirstAppends sends what Transport.HoldsFirstAppend has held back, unless Propose has.
+func (l *Leader) SendFirstAppends() { l.broadcastAppend(false) }
 
 func (l *Leader) replicatesTo(recipient *Progress) bool {
 	return recipient.replicaID != l.core.state.ReplicaId && !recipient.WasRetiredEarlier()

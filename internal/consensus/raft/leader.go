@@ -164,6 +164,9 @@ func (l *Leader) commitAcknowledged() bool {
 // AnnounceCommit makes the followers learn at once of the commit of the last proposed entry.
 func (l *Leader) AnnounceCommit() { l.announcedIndex = l.core.log.last.Index }
 
+// OmitAnnouncement makes the followers learn of the term's first commit only with the next entry, a heartbeat or the close.
+func (l *Leader) OmitAnnouncement() { l.announcedIndex = 0 }
+
 // AnnouncesCommits reports whether followers must learn of a commit at once, as they must of a new owner
 // or configuration. Otherwise the next append carries the commit index, which halves the messages of an edit.
 func (l *Leader) AnnouncesCommits() bool {

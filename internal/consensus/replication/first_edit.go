@@ -17,6 +17,8 @@ type firstEditPhase uint8
 
 const (
 	firstEditNone firstEditPhase = iota
+	// firstEditFollowing is that of a log with a tail. The append waits for the first commit, and then announces it.
+	firstEditFollowing
 	// firstEditDue lasts until the end of the turn of the election. No entry of the term has been sent.
 	firstEditDue
 	// firstEditServing lasts while the append's waiter runs.
@@ -42,10 +44,39 @@ func (r *Replica) HasFirstEdit() bool {
 	return r.leadership != nil && r.leadership.firstEdit >= firstEditServing
 }
 
+// isReopenedByAppend reports whether the last owner has been elected for an append.
+func (r *Replica) isReopenedByAppend() bool {
+	isFounding := r.Term() == location.GetFirstEpoch(r.Configuration())+1
+	return r.election.isFirstWaiterAppend && r.Record().OwnerId == r.ID() && r.isInService && !isFounding &&
+		!location.IsMoving(r.Configuration()) && r.engine.env.ClusterVersion.IsFinalized()
+}
+
 // canShareFirstCommit is for a leader that has just appended its empty entry.
 func (r *Replica) canShareFirstCommit() bool {
-	return r.election.isFirstWaiterAppend && len(r.log.Unapplied()) == 1 && r.Record().OwnerId == r.ID() && r.isInService &&
-		r.Record().Epoch != location.GetFirstEpoch(r.Configuration()) && !location.IsMoving(r.Configuration()) && r.engine.env.ClusterVersion.IsFinalized()
+	return r.isReopenedByAppend() && len(r.log.Unapplied()) == 1
+}
+
+// planFirstEdit runs at the start of the leadership.
+func (l *leadership) planFirstEdit() {
+	switch r := l.replica; {
+	case r.canShareFirstCommit():
+		l.firstEdit = firstEditDue
+		r.ScheduleFlush()
+	case r.isReopenedByAppend():
+		l.firstEdit = firstEditFollowing
+		l.leader.OmitAnnouncement()
+	}
+}
+
+// announceUnlessProposed runs in each flush of the ownership, after the proposals.
+func (l *leadership) announceUnlessProposed() {
+	if l.firstEdit != firstEditFollowing {
+		return
+	}
+	if l.firstEdit = firstEditNone; len(l.replica.log.Unapplied()) == 0 {
+		l.leader.AnnounceCommit()
+		l.replica.sender.broadcastHeartbeat()
+	}
 }
 
 // HoldsFirstAppend implements raft.Transport.
@@ -60,13 +91,15 @@ func (l *leadership) proposeFirstEdit() {
 		l.firstEdit = firstEditServing
 		done()
 	}
-	if l.firstEdit == firstEditNone {
+	if l.firstEdit < firstEditDue {
 		return
 	}
 	l.firstEdit = firstEditServed
 	if l.isCurrent() && r.TryRead(r.StateMachine().Flush) && wasDue {
-		// An announcement would load the followers again, right after their eviction.
-		l.leader.SendFirstAppends(len(r.log.Unapplied()) == 1 || !r.engine.shouldEvict())
+		if len(r.log.Unapplied()) > 1 && r.engine.shouldEvict() {
+			l.leader.OmitAnnouncement() // It would load the followers again, right after their eviction.
+		}
+		l.leader.SendFirstAppends()
 		r.drainOutbox()
 	}
 }

@@ -113,6 +113,7 @@ func (l *leadership) flushBatches() {
 	if !r.TryRead(r.StateMachine().Flush) {
 		return
 	}
+	l.announceUnlessProposed()
 	l.reads.startBatch()
 	if !l.hasChanged {
 		return
@@ -150,10 +151,7 @@ func (l *leadership) reportStart() {
 	// The packages above use a leader's state machine freely, so its load must not fail there.
 	r.TryRead(func() { r.StateMachine() })
 	r.engine.handler.HandleElected(r.key, r.state)
-	if r.canShareFirstCommit() {
-		l.firstEdit = firstEditDue
-		r.ScheduleFlush()
-	}
+	l.planFirstEdit()
 }
 
 func (l *leadership) startOwnership(previous *wire.Record) {

@@ -10,7 +10,6 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/checker"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -77,9 +76,7 @@ func TestEveryStoredDocumentIsWritableSoonAfterARestart(t *testing.T) {
 	c.Nodes()[0].CutPower()
 	c.RunFor(2 * time.Second)
 	c.Nodes()[0].Start()
-	var symptom error
-	if duration := writeDocuments(t, c, ids, "probe"); duration > checker.MaxRecoveryTime {
-		symptom = fmt.Errorf("the last document was written %v after the heal", duration)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	duration := writeDocuments(t, c, ids, "probe")
+	t.Logf("the last document was written %v after the heal", duration)
+	require.LessOrEqual(t, duration, checker.MaxRecoveryTime)
 }
