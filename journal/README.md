@@ -191,6 +191,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A browser repeated a snapshot, and its first copy overwrote a later one](bugs/browser-repeats-snapshot.md)
 - [A busy page skipped its stored edits](bugs/busy-page-skips-stored-edits.md)
 - [A bypassed voter with the only complete log never campaigned](bugs/bypassed-voter-never-campaigns.md)
+- [Healthy nodes were bypassed after a continent had returned](bugs/bypassed-after-a-heal.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bugs/ca-file-variable.md)
 - [After a revival, a repeated deletion registered nothing](bugs/cached-deletion-not-registered.md)
 - [A change was lost if its own listener unloaded the subdocument](bugs/change-lost-at-destroy-in-listener.md)

@@ -46,6 +46,10 @@ func (l *lostLinks) recordReached(now time.Duration) {
 	l.reachedAt, l.renewedAt = now, now
 }
 
+// recordReturn restarts the period, because a suspected peer has returned. After a large partition the links return over
+// many seconds, and in another order at each node of a site.
+func (l *lostLinks) recordReturn(now time.Duration) { l.firstReachedAt = now }
+
 // finishRound forgets the peers that have returned, and reports whether the loss of the others is confirmed.
 func (l *lostLinks) finishRound(now time.Duration) (isConfirmed bool) {
 	l.peers = slices.DeleteFunc(l.peers, func(peer *link.Peer) bool { return !peer.IsOverdue() })

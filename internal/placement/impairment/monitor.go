@@ -64,6 +64,8 @@ type Monitor struct {
 	overlay   *overlay.Overlay
 	witnesses witnessSet
 	siblings  siblingSet
+	// suspectedPeers has those of other sites.
+	suspectedPeers map[*link.Peer]bool
 	// timer ends the present round, and is pending while rounds run. They continue at least until measuresUntil.
 	timer         *host.Timer
 	measuresUntil time.Duration
@@ -93,7 +95,7 @@ type Monitor struct {
 
 // NewMonitor returns the monitor of a healthy node.
 func NewMonitor(env *host.Environment, links *link.Manager, ring *overlay.Overlay) *Monitor {
-	m := &Monitor{env: env, links: links, overlay: ring, witnesses: witnessSet{env: env, overlay: ring}}
+	m := &Monitor{env: env, links: links, overlay: ring, witnesses: witnessSet{env: env, overlay: ring}, suspectedPeers: map[*link.Peer]bool{}}
 	m.siblings = siblingSet{env: env, links: links, overlay: ring, pendingCounts: map[*link.Peer]int{}, rtts: map[string]siblingRTT{}}
 	m.timer = env.Clock.NewTimer(m.finishRound)
 	return m
@@ -133,6 +135,12 @@ func (m *Monitor) HandleHealthChange(peer *link.Peer) {
 		m.measureFor(maxSignDuration)
 	}
 	m.witnesses.recordHealth(peer)
+	if peer.IsSuspected() && peer.Node().Site != m.env.Self.Site {
+		m.suspectedPeers[peer] = true
+	} else if m.suspectedPeers[peer] {
+		delete(m.suspectedPeers, peer)
+		m.siblings.lostLinks.recordReturn(now)
+	}
 	switch {
 	case isIsolated == m.isIsolated:
 	case isIsolated && now < m.flapDeadline, !isIsolated && m.overlay.LocalNode().Impairment.IsUnstable:

@@ -155,6 +155,44 @@ func TestSlowOwnerHandsOverAlthoughAFollowerIsBypassedToo(t *testing.T) {
 	require.Less(t, c.measureLatency(5*time.Second), 2*normalLatency)
 }
 
+func TestNodeWhoseLinksReturnLastAfterAPartitionIsNotBypassed(t *testing.T) {
+	c := startCluster(t)
+	late := c.Nodes()[1]
+	followers := c.listFollowers(late)
+	// The followers are the last in the order of return.
+	remote := append(slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool {
+		isAtSite := func(follower *world.Node) bool { return follower.Self.Site == node.Self.Site }
+		return !slices.ContainsFunc(followers, isAtSite) || slices.Contains(followers, node)
+	}), followers...)
+	blockLinks := func(nodes, peers []*world.Node) *world.Partition {
+		return c.Block(func(from, to *world.Node) bool {
+			return slices.Contains(nodes, from) && slices.Contains(peers, to) || slices.Contains(nodes, to) && slices.Contains(peers, from)
+		})
+	}
+	probeRemoteNodes := func() {
+		late.Do(func() {
+			for _, node := range remote {
+				testbed.GetFabric(late).Links().GetPeer(node.Self).Probe()
+			}
+		})
+	}
+	ofSite := blockLinks(c.Nodes()[:nodesPerSite], remote)
+	var ofLateNode []*world.Partition
+	for _, node := range remote {
+		ofLateNode = append(ofLateNode, blockLinks([]*world.Node{late}, []*world.Node{node}))
+	}
+	probeRemoteNodes()
+	c.RunFor(time.Minute)
+	ofSite.Heal()
+	for _, partition := range ofLateNode {
+		partition.Heal()
+		probeRemoteNodes()
+		c.RunFor(time.Second)
+	}
+	c.RunFor(reactionTime)
+	require.False(t, getHealth(late).IsBypassed)
+}
+
 func TestSingleOutageLeavesNoImpairment(t *testing.T) {
 	for _, nodeCount := range []int{1, nodesPerSite} {
 		for _, duration := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1300 * time.Millisecond, 2500 * time.Millisecond, 6 * time.Second} {

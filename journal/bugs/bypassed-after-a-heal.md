@@ -1,0 +1,13 @@
+# Healthy nodes were bypassed after a continent had returned
+
+**Found by** the bad day at full size. Four to nine seconds after Europe's partition had healed, 23 nodes on all continents declared themselves `unstable`. They handed over their documents, and stayed bypassed for 40 s.
+Most of that run's 23,312 false failovers were at their sites.
+
+**Cause.** A node is unstable if for 2.5 s it has not reached a quorum that another node of its site reaches. That period allows for one dial. After a large partition a node has a hundred or more links to replace, at about 20 a second,
+and the peers are busy with everybody's handshakes. One node's links returned over 8 s, in another order than its sibling's.
+
+**Fix.** The period restarts whenever a suspected peer returns. A node that has really lost links has no such returns, so its 2.5 s are unchanged.
+
+**Rejected.** A longer period would miss the 5 s for a real fault. A sibling's own record of the outage does not suffice, because it may have had no link to that peer.
+
+**Test.** `TestNodeWhoseLinksReturnLastAfterAPartitionIsNotBypassed`.
