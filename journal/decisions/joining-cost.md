@@ -118,7 +118,7 @@ Counters for each caller of a dial gave the parts below.
 | 2,464 on 32 cores | `fork` failed near 1,840 nodes, which is about 30,000 threads | They formed in 147 s, with 4,171 s of CPU time, 22,600 threads and 62 GB. One run |
 
 With the fourth change and unrelated ones, two further runs took 9.4 s without a false failover, and 14.1 s with two. In the second, the processors waited 98 s for their host, against 10 s in the first.
-The bench counts each failover that comes over 10 s after the heal as false, so those two are late recoveries.
+Those two came 12 s after the heal, while documents were still recovering, and were not traced.
 
 The cost for each node still grows with the cluster: 1.0 to 1.2 s with 909, and 1.7 s with 2,464, whose upkeep fills the cores during the last third of the start.
 
