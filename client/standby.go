@@ -19,8 +19,8 @@ const (
 	maxDialCountForStandby = 32
 	// An isolated node still answers pings when its neighbour calls it failed, and answers "site_isolated" a little later.
 	isolationCheckCount, isolationCheckInterval = 2, 80 * time.Millisecond
-	// The standby's node has found a crash at most warningLag after the Client. Its answer to a crowd may take answerTimeout.
-	warningLag, answerTimeout = 100 * time.Millisecond, 2 * time.Second
+	// The standby's node has found a crash at most warningLag after the Client. Its answer to a crowd may take maxAnswerDelay.
+	warningLag, maxAnswerDelay = 100 * time.Millisecond, 2 * time.Second
 	// standbyKeepaliveInterval is within the timeouts of nodes, proxies and NATs.
 	standbyKeepaliveInterval = 25 * time.Second
 )
@@ -191,30 +191,30 @@ func (c *Client) reportToStandby(silence time.Duration) {
 // consultStandby precedes the dials that replace a lost connection. If its node has failed, the standby says so and takes over,
 // which ends ctx. Only the Client's own site is dialled meanwhile: a crowd's abandoned handshakes would delay those answers.
 func (c *Client) consultStandby(ctx context.Context, r *race) {
-	answered := c.requestWarning()
+	answered, timeout := c.requestWarning()
 	if answered == nil {
 		return
 	}
 	if r.preference != nil {
 		go c.dialPreferredSite(ctx, r, dialTimeout)
 	}
-	waitFor(ctx, answerTimeout, answered)
+	waitFor(ctx, timeout, answered)
 	waitFor(ctx, warningLag, nil)
 }
 
 // requestWarning returns a channel that is closed when the standby has answered or ended, or nil if there is nothing to ask.
-func (c *Client) requestWarning() (answered <-chan struct{}) {
+func (c *Client) requestWarning() (answered <-chan struct{}, timeout time.Duration) {
 	c.mutex.Lock()
 	defer c.unlock()
 	k := c.standby
 	if c.connection != nil || k == nil || k.spare == nil || k.spare.ctx.Err() != nil {
-		return nil
+		return nil, 0
 	}
 	k.spare.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_PrimarySilenceMs{}})
 	k.spare.sendPing()
 	ctx, cancel := context.WithCancel(k.spare.ctx)
 	k.cancelWait = cancel
-	return ctx.Done()
+	return ctx.Done(), k.spare.rtt + min(k.primary.reconnectSpread, maxAnswerDelay)
 }
 
 // handleStandbyMessage takes the messages of the spare connection. Any other than these says that its node is

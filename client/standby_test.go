@@ -111,9 +111,12 @@ func TestClientWithARecentEditAsksToBeWarnedEarly(t *testing.T) {
 	})
 }
 
+const crowdSpreadMs = 8000
+
 // losePrimary returns the standby of a Client whose node has closed its connection. The Client has dialled its own site, and asked the standby.
-func losePrimary(t *testing.T) (spare *scriptedConn, dials chan *scriptedConn) {
+func losePrimary(t *testing.T, spreadMs uint32) (spare *scriptedConn, dials chan *scriptedConn) {
 	_, primary, spare, dials := startScriptedStandby(t)
+	sendFrame(primary, &protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: &protocol.Pong{Nonce: 1, ReconnectSpreadMs: &spreadMs}}})
 	primary.Close()
 	redial := <-dials
 	require.Equal(t, "paris:80", redial.address)
@@ -124,7 +127,7 @@ func losePrimary(t *testing.T) (spare *scriptedConn, dials chan *scriptedConn) {
 
 func TestClientThatHasLostItsNodeDialsNoOtherSiteWhileItsStandbyIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		spare, dials := losePrimary(t)
+		spare, dials := losePrimary(t, crowdSpreadMs)
 		time.Sleep(1500 * time.Millisecond)
 		sendFrame(spare, &protocol.ServerMessage{Body: &protocol.ServerMessage_StandbyWarning{StandbyWarning: protocol.StandbyWarning_STANDBY_WARNING_FAILED}})
 		require.True(t, slices.ContainsFunc(spare.takeMessages(), func(message *protocol.ClientMessage) bool { return message.GetOpen() != nil }))
@@ -135,17 +138,19 @@ func TestClientThatHasLostItsNodeDialsNoOtherSiteWhileItsStandbyIsSlow(t *testin
 func TestClientDialsOtherSitesIfItsStandbyHasNoWarning(t *testing.T) {
 	for name, test := range map[string]struct {
 		answer        func(*scriptedConn)
+		spreadMs      uint32
 		expectedDelay time.Duration
 	}{
 		"pong": {func(spare *scriptedConn) {
 			sendFrame(spare, &protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: &protocol.Pong{Nonce: 1}}})
-		}, 100 * time.Millisecond},
-		"close":   {func(spare *scriptedConn) { spare.Close() }, 100 * time.Millisecond},
-		"silence": {func(*scriptedConn) {}, 2100 * time.Millisecond},
+		}, crowdSpreadMs, 100 * time.Millisecond},
+		"close":                   {func(spare *scriptedConn) { spare.Close() }, crowdSpreadMs, 100 * time.Millisecond},
+		"silence in a crowd":      {func(*scriptedConn) {}, crowdSpreadMs, 2100 * time.Millisecond},
+		"silence without a crowd": {func(*scriptedConn) {}, 0, 100 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				spare, dials := losePrimary(t)
+				spare, dials := losePrimary(t, test.spreadMs)
 				askedAt := time.Now()
 				test.answer(spare)
 				for conn := <-dials; conn.address != "london:80"; conn = <-dials {

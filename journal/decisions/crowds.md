@@ -78,6 +78,7 @@ All changes together ran against 4b65043c on a quiet machine, alternately and th
 The p99 of y-websocket has not gained, because it is that of quiet clients. In the small crowd, typists lose about 60 ms to the listeners that now come sooner.
 
 - **Rejected:** taking the standby as soon as the client's own site refuses. After a change of the client's network the standby is dead too, and the client would leave its site without evidence.
-- **Rejected:** a fixed wait for the standby's warning. When only a load balancer has failed, no warning comes.
+- **Rejected:** a fixed wait for the standby's warning. When only a load balancer has failed, no warning comes. A first version still awaited the standby's pong for 2 s, which a
+  single client then lost when the standby's node had failed too. That wait now grows with the crowd.
 - **Rejected:** taking the standby when a node stops gracefully. The site's other nodes work, and its documents would move away and back.
 - **Not built:** returning clients each try a handshake every 4 to 30 s while their site recovers, which was 12 to 27% of its nodes' CPU time. Their current node knows of that recovery and could tell them.

@@ -20,7 +20,7 @@ const REVIEW_INTERVAL_MS = 25_000;
 /** The standby's node has found a crash at most this long after the client. */
 const WARNING_LAG_MS = 100;
 /** Its answer to a crowd may take this long. */
-const ANSWER_TIMEOUT_MS = 2000;
+const MAX_ANSWER_DELAY_MS = 2000;
 const WARNING_LIFETIME_MS = 2000;
 /** An isolated node still answers pings when its neighbour calls it failed, and answers "site_isolated" a little later. */
 const ISOLATION_CHECK_DELAYS_MS = [80, 160];
@@ -75,7 +75,8 @@ export class StandbyKeeper {
     if (this.successor || !spare || spare.closeReason) return undefined;
     spare.reportPrimarySilence(0);
     const { signal } = this.controller;
-    return Promise.race([spare.measureRtt(), sleep(ANSWER_TIMEOUT_MS, signal)])
+    const delayMs = Math.min(this.primary.reconnectSpreadMs, MAX_ANSWER_DELAY_MS);
+    return Promise.race([spare.measureRtt(), sleep(spare.liveness!.rttMs + delayMs, signal)])
       .then(() => sleep(WARNING_LAG_MS, signal))
       .catch(() => {});
   }

@@ -162,6 +162,7 @@ test("a quiet y-websocket provider of a crowded node stays open, and reconnects 
 test("a client that has lost its node dials no other site while its standby is slow", async () => {
   const [node, neighbour] = [await MockNode.start("paris"), await MockNode.start("london")];
   node.answerMessage = () => [{ opened: OPENED }];
+  node.reconnectSpreadMs = 2000;
   node.acceptsStandby = neighbour.acceptsStandby = true;
   const client = createClient({ sites: [node.describeSite(), neighbour.describeSite()] });
   client.open("notes", { skipHistory: true });
