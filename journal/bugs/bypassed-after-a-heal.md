@@ -1,7 +1,7 @@
 # Healthy nodes were bypassed after a continent had returned
 
-**Found by** the bad day at full size. Four to nine seconds after Europe's partition had healed, 23 nodes on all continents declared themselves `unstable`. They handed over their documents, and stayed bypassed for 40 s.
-Most of that run's 23,312 false failovers were at their sites.
+**Found by** the bad day at full size. Four to nine seconds after Europe's partition had healed, 24 nodes on all continents declared themselves `unstable`. They handed over their documents, and stayed bypassed for 40 s.
+They account for up to half of that run's 23,312 false failovers.
 
 **Cause.** A node is unstable if for 2.5 s it has not reached a quorum that another node of its site reaches. That period allows for one dial. After a large partition a node has a hundred or more links to replace, at about 20 a second,
 and the peers are busy with everybody's handshakes. One node's links returned over 8 s, in another order than its sibling's.

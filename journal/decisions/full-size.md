@@ -87,6 +87,36 @@ The start, the false failovers and the moves are worse, and are the next leads. 
 The false failovers that were printed all left Mexico City 10 to 20 s after the heal, while its nodes were still starting. 14,276 of the moves went from Guadalajara to Querétaro: clients now stay away from a site that is not ready,
 and chose the next nearest. Steady-state p99 was 90 to 400 ms, against 75 to 100 before; the hosts with 23 to 29% steal held Guadalajara and Querétaro. No y-websocket client missed the final write.
 
+## The first bad days
+
+One run each, with seed 1, real syncs, the feed and the archive.
+
+| | An eleventh (4b65043c) | Full size (56acb2be) |
+|---|---|---|
+| Hosts; their median CPU use and steal; the worst steal | 16; 37% and 13%; 31% | 96; 57% and 9%; 63% |
+| Edits, all acknowledged | 2.5 million | 27 million |
+| Documents that the final check read, with no loss | All 1.8 million | 2.8 million, when it was stopped |
+| Writes that missed P5; the longest recovery | 0; 8.3 s | 34,202 of 339,000; 86 s |
+| False failovers | 0 | 23,312 |
+| Ack p99 of documents that no fault hit, ms | 191 | 11,104 |
+| Ack p50 and p99 once the faults had settled, ms | 31 and 236 | 43 and 28,160 |
+| Half of the hosts had loaded after; the last | 167 s; 321 s | 271 s; 765 s |
+
+At full size, Europe's 59 sites were cut off for a minute. The storm took 20,000 more clients to Mexico City, which then crashed with 54,000.
+
+| finding | cause | change |
+|---|---|---|
+| A node in Hong Kong panicked. That and the steal of its hosts fit about half of the false failovers | A site failed between two steps of a review | [Fixed](../bugs/site-fails-during-a-review.md) |
+| The other false failovers that were printed came 4 to 9 s after Europe's return, on all continents | Nodes took their slowly returning links for a fault of their own | [Fixed](../bugs/bypassed-after-a-heal.md) |
+| 46% of the writes that missed P5 were of Mexico City's hosts | Its clients and documents were still moving to and from two neighbours | |
+| 44% were of the five hosts of Moscow, Istanbul and Manchester, which had 16 to 47% of their busy time stolen | Documents at the partition's border had a minute's backlog of edits | |
+| Hong Kong's acks took minutes, also without a fault | Its two hosts had over 50% steal for the whole run, and were also the last to load | Hosts are screened before a run |
+
+Loading no longer collapses, and the median host needs 271 s instead of 443. Both the windows for home shards and their handover are in that figure, and so is a layout that lowers the busiest host's share of documents from 2.4 to 1.8 times the mean.
+
+**Steal is not the cost of waking.** Under a constant load on six of eight processors, 81 of those 96 hosts showed at most 4%, so we guessed that it came from halting. On 12 hosts with the workday's mix, the guests' idle loop
+polled for two periods of 40 s and halted for three. Most hosts had 0 to 6% when they halted and 4 to 6% when they polled, and a host with 45 to 55% kept 33 to 45%. Ack p50 did not change. So the runs leave the hosts' settings alone.
+
 ## Before the full size
 
 | run | what it showed | change |
