@@ -28,7 +28,7 @@ The misses that `docs/performance-load.md` records for real nodes were not measu
 ## Test
 
 `mailbox.TestWaitInTheSocketCountsTowardTheDeadline`, and `TestEachLoadSlowsASiteWithoutACollapse` with 5 s. Its load `storm` may miss
-the bound on the later latency. `TestDownloadsFromAVerySlowNodeCauseNoFailover` and `TestCreationsKeepTheirGoodputAtAVerySlowNode` are expected to fail.
+the bound on the later latency. `TestCreationsKeepTheirGoodputAtAVerySlowNode` is expected to fail.
 
 ## The loads `creations` and `repair` at a slowdown of 20
 
@@ -59,8 +59,6 @@ A read now uses the cache if that has or is loading its start.
 | Before | 2 (92 and 192 failovers) | 1 | 394 to 5,305 |
 | After | 0, and none in seeds 9 to 16 | 0 | 157 to 1,368 |
 
-Seeds 25 and 26 of `downloads` still let an event wait for over 5 s, which was not traced. The test of seeds 15 to 30 expects that, and allows no other broken bound.
-
 Seeds 1 to 54 of all loads, 10 s each, then had no false failover and no late answer. Eight missed the goodput, two the later latency, and one had a single false repair.
 
 ## What limits the goodput of a storm
@@ -70,3 +68,28 @@ The node is not at that limit either. In 10 s it spent 23% on 108 handshakes, an
 
 An attempt kept at most 250 ms of handshakes in the queue of the class Read, so that a burst no longer makes the node refuse the opens of clients that have connected. Refusals fell by 59 to 99%, and the goodput of `opens` changed by -3 to +33%. But the goodput
 of the five failing storms and returns changed by -19 to +1%, because more dials expired. It was not kept. The next step is to leave dials in the kernel's queue while the admitted ones need more than 2 s.
+
+## The share of reads, the cache's tasks and the cost of refusals
+
+Seeds 25 and 26 of `downloads` let an event wait for over 5 s. The owner's time by class showed the first cause, and the functions in its queue the second. Each row is one change, on top of those above it.
+
+| cause | change | gain |
+|---|---|---|
+| Typists at 30% of the capacity fill the CPU with small batches. Only their events counted toward the share of Control, and not the timers and writes that cost as much. Reads got 9% of the time | The end of a turn counts as Control | The longest wait in `downloads`, seeds 15 to 30 at a slowdown of 40, fell from 5.6 to 4.7 s. The goodput of the three storms without another site rose from 87, 77 and 33% to 90, 115 and 57% |
+| Each task of the cache queued one event for each 4 ms of delay, and those events were the delay | All tasks share that number, and it falls above 1 s | 4.7 to 3.9 s, and at most 1.7 s in the other 23 of seeds 15 to 38. With 1,000 queued events before, there are 200 |
+| 2,284 refusals took 16% of the CPU in seed 12 of `creations` | The hints of refused reads are spaced at the pace of starts, up to 2 s | The four failing seeds of 1 to 8 went from 74, 73, 69 and 83% to 83, 85, 87 and 93% |
+
+Charging the end of a turn three times gave no further gain. Hints of up to 3 s gave 84 to 96%, but a client that waits twice as long would have one retry within P5.
+Starting fewer requests once Control waits for 100 ms halved a typist's p90 among creations, and left the goodput as it was. It was not kept, because a delay with another cause, such as mass elections, would then starve the opens of a failover.
+
+Three faults were the simulator's. Its first sample of memory counted caches that had grown without a budget. Its gateway sent no `InProgress` for a large append. And it delivered an `Opened` only with the page
+of 1.6 MB behind it, 0.56 s later, which a real gateway writes separately.
+
+Seeds 1 to 54 of all loads now have no long queue, late answer, false failover or false repair. Eight miss a bound:
+
+| load | seeds | what stands in the way |
+|---|---|---|
+| `pastes` | 4, 31 and 49, at 71 to 73% | Probably the measure. 1 MiB/s carries 5 pastes a second to two followers, which is the goodput. The capacity of 7 is from short runs, in which the second follower can lag |
+| `storm` without another site | 23 and 41, at 57 and 73% | The handshakes alone need half of the time, and the clients that have connected have priority over the others |
+| `storm` with other sites | 5 and 50: acks take 22 and 45 ms instead of 6, for the first seconds after the load | The documents follow their editors. The pacer's cost of a move is that of a normal core, and these nodes are 30 and 40 times slower |
+| `creations` | 48, at just below 85% | Refusals |

@@ -32,9 +32,9 @@ func TestEachLoadSlowsASiteWithoutACollapse(t *testing.T) {
 	}
 }
 
-// maxOverloadSeedCount bounds the search for a seed with or without a known miss. About half of all seeds have
-// one, and each change of the protocol's timing selects another half.
-const maxOverloadSeedCount = 16
+// maxOverloadSeedCount bounds the search for a seed with or without a known miss. About one seed in eight has
+// one, and each change of the protocol's timing selects others.
+const maxOverloadSeedCount = 40
 
 // checkCreationGoodput runs seeds until one has met every bound and one has missed the goodput, which is a known
 // issue. No seed may break another bound. Seed 1 is near the bound, and may miss it only narrowly.
@@ -91,15 +91,10 @@ func expectBrokenBounds(t *testing.T, config OverloadConfig, firstSeed uint64, k
 func TestDownloadsFromAVerySlowNodeCauseNoFailover(t *testing.T) {
 	t.Parallel()
 	config := OverloadConfig{Load: "downloads", Duration: 10 * time.Second, CPUSlowdown: 40}
-	var symptom error
-	for seed := uint64(15); seed < 15+maxOverloadSeedCount; seed++ {
+	for seed := uint64(15); seed <= 30; seed++ {
 		_, bounds := runOverloadSeed(t, config, seed)
-		require.Subset(t, []string{"long queue"}, bounds, "seed %d", seed)
-		if len(bounds) > 0 {
-			symptom = fmt.Errorf("seed %d: an event waits for over 5 s", seed)
-		}
+		require.Empty(t, bounds, "seed %d", seed)
 	}
-	knownbug.ExpectFailure(t, symptom)
 }
 
 func TestCreationsKeepTheirGoodputAtAVerySlowNode(t *testing.T) {

@@ -73,6 +73,8 @@ type Controller struct {
 	refusalCounts [ClassCount]uint64
 	// refusingUntil is MaxDelay after the last refusal of a user's request.
 	refusingUntil time.Duration
+	// lastRetryAt is the result of the last scheduleRetry, as a time.
+	lastRetryAt time.Duration
 	// refusedTenants has those whose work of a class waits for MaxDelay.
 	refusedTenants    map[tenantClass]struct{}
 	shareRefusalCount uint64
@@ -109,7 +111,11 @@ func (c *Controller) admitRequest(class Class, sizeBytes int, ignoredStartWait t
 		if class <= Read {
 			c.refusingUntil = now + MaxDelay
 		}
-		return min(max(c.getDelay(class, now), BusyDelay), MaxDelay), false
+		retryAfter = min(max(c.getDelay(class, now), BusyDelay), MaxDelay)
+		if class == Read && wait >= MaxDelay && ignoredStartWait == 0 {
+			retryAfter = max(retryAfter, c.scheduleRetry(now))
+		}
+		return retryAfter, false
 	}
 	c.memory.addBytes(class, sizeBytes)
 	return 0, true

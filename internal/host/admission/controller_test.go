@@ -229,3 +229,31 @@ func TestDeferredWorkLeavesHeadroomOnlyWhileTheNodeHasEdits(t *testing.T) {
 	loop.runFor(2*time.Second, 0)
 	require.Equal(t, time.Millisecond, loop.GetInterval(admission.Background, time.Millisecond))
 }
+
+func TestEndOfATurnCountsTowardTheShareOfControl(t *testing.T) {
+	loop := newTestLoop()
+	controlTime := loop.saturateClass(admission.Control, 1, time.Millisecond)
+	readTime := loop.saturateClass(admission.Read, 10, time.Millisecond)
+	var flushTime time.Duration
+	for loop.now < 10*time.Second {
+		loop.RunTurn(func() { loop.now, flushTime = loop.now+2*time.Millisecond, flushTime+2*time.Millisecond })
+	}
+	require.InEpsilon(t, (*controlTime+flushTime)/4, *readTime, 0.05)
+}
+
+func TestRetriesOfManyRefusedReadsAreSpread(t *testing.T) {
+	loop := newTestLoop()
+	loop.Post(admission.Control, func() {})
+	loop.now += admission.MaxDelay
+	var hints []time.Duration
+	for range 1000 {
+		retryAfter, isAdmitted := loop.Admit(admission.Read, 0)
+		require.False(t, isAdmitted)
+		hints = append(hints, retryAfter)
+	}
+	require.IsNonDecreasing(t, hints)
+	require.Equal(t, admission.MaxDelay, hints[0])
+	require.Equal(t, 2*admission.MaxDelay, hints[len(hints)-1])
+	retryAfter, _ := loop.AdmitStarted(admission.Read, 0)
+	require.Equal(t, admission.MaxDelay, retryAfter, "a peer's request has a deadline")
+}

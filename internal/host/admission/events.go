@@ -55,11 +55,15 @@ func (c *Controller) IsClosed() bool {
 // true, events remain, and the loop must call it again without waiting for Config.Wake.
 func (c *Controller) RunTurn(endTurn func()) (hasEvents bool) {
 	startedAt := c.runEvents()
+	eventsEndedAt := c.config.Clock.Now()
 	c.config.Clock.RunTimers()
 	endTurn()
-	c.shares.recordTurn(startedAt, c.config.Now())
+	endedAt := c.config.Now()
+	c.shares.recordTurn(startedAt, endedAt)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	// Timers and the turn's writes are half of the cost of small commits, which would otherwise leave the other classes a tenth.
+	c.events.Charge(Control, int64(endedAt-eventsEndedAt))
 	_, hasEvents = c.events.SelectClass()
 	hasEvents = hasEvents || c.cpuGrants.turnCost > 0
 	c.progress.isIdle.Store(!hasEvents)

@@ -7,6 +7,8 @@ const (
 	startsPerDelay = 128
 	// minStartDelay bounds the requests that start before the delay shows their cost.
 	minStartDelay = 2 * time.Millisecond
+	// maxRetryDelay leaves a client, which waits up to twice as long, two retries within the 10 s of P5.
+	maxRetryDelay = 2 * MaxDelay
 )
 
 // waitingStart is a request that PaceStart holds.
@@ -74,6 +76,13 @@ func (c *Controller) scheduleStarts(class Class) {
 			c.scheduleStarts(class)
 		}
 	})
+}
+
+// scheduleRetry returns the delay after which a refused read should return, so that such reads arrive no faster than they can
+// start. A refusal costs a sixth of a creation, so the retries of a crowd would take the CPU from the admitted requests.
+func (c *Controller) scheduleRetry(now time.Duration) time.Duration {
+	c.lastRetryAt = min(max(c.lastRetryAt, now)+max(c.getDelay(Control, now), minStartDelay)/startsPerDelay, now+maxRetryDelay)
+	return c.lastRetryAt - now
 }
 
 // getStartWait returns how long PaceStart holds reads: the age of the oldest, or the wait that their number

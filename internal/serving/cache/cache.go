@@ -60,6 +60,7 @@ type Cache struct {
 	transfers   map[uint64]*transfer
 	channels    map[*link.Peer]*channel
 	memory      *memory
+	tasks       taskGroup
 	recentReads *simplelru.LRU[recentReadID, recentRead]
 	lastID      uint64
 	statistics  Statistics
@@ -69,7 +70,8 @@ type Cache struct {
 func New(env *host.Environment, sources Sources) *Cache {
 	recentReads, _ := simplelru.NewLRU[recentReadID, recentRead](maxRecentReads, nil) // It fails only for a size below 1.
 	return &Cache{
-		recentReads: recentReads, env: env, sources: sources, memory: newMemory(env), lastID: env.BootID >> (64 - idBits),
+		recentReads: recentReads, env: env, sources: sources, memory: newMemory(env), tasks: taskGroup{controller: env.Admission},
+		lastID:    env.BootID >> (64 - idBits),
 		documents: map[string]*document{}, confirmers: map[confirmerID]*confirmer{},
 		transfers: map[uint64]*transfer{}, channels: map[*link.Peer]*channel{},
 	}

@@ -64,7 +64,7 @@ func (c *Cache) getChannel(peer *link.Peer) *channel {
 	found := c.channels[peer]
 	if found == nil {
 		found = &channel{peer: peer, limitBytes: windowBytes}
-		found.sender, c.channels[peer] = task{controller: c.env.Admission, step: found.sendChunk}, found
+		found.sender, c.channels[peer] = task{group: &c.tasks, step: found.sendChunk}, found
 	}
 	return found
 }

@@ -83,7 +83,7 @@ func (d *document) findTransfer(missing span, tier wire.Tier) *transfer {
 
 func (t *transfer) register() {
 	d := t.document.acquire()
-	t.id, t.task = d.cache.allocateID(), task{controller: d.cache.env.Admission, step: t.readReplica}
+	t.id, t.task = d.cache.allocateID(), task{group: &d.cache.tasks, step: t.readReplica}
 	d.transfers, d.cache.transfers[t.id] = append(d.transfers, t), t
 	t.pins.addSegment(d.findSegment(t.remaining.Position))
 }

@@ -22,14 +22,16 @@ type socket struct {
 	liveness *liveness
 
 	// These fields belong to the node.
-	goroutine       *world.Goroutine
-	input           []inputMessage
-	output          []func()
-	outputBytes     int
-	isWriting       bool
-	writtenAt       time.Duration
-	unansweredCount int
-	pongs           capacity.PongPacer
+	goroutine   *world.Goroutine
+	input       []inputMessage
+	output      []func()
+	outputBytes int
+	// The first smallCount messages of output have smallBytes, which is at most maxInlineBytes.
+	smallCount, smallBytes int
+	isWriting              bool
+	writtenAt              time.Duration
+	unansweredCount        int
+	pongs                  capacity.PongPacer
 }
 
 // sendToClient writes at once if the event loop sends a small message. Those of one event share the write.
@@ -42,7 +44,9 @@ func (s *socket) sendToClient(sizeBytes int, handle func()) {
 		c.AfterFunc(s.rtt/2, func() { s.receiveMessages([]func(){handle}) })
 		return
 	}
-	s.output, s.outputBytes = append(s.output, handle), s.outputBytes+sizeBytes
+	if s.output, s.outputBytes = append(s.output, handle), s.outputBytes+sizeBytes; s.outputBytes <= maxInlineBytes {
+		s.smallCount, s.smallBytes = len(s.output), s.outputBytes
+	}
 	if !s.isWriting {
 		s.isWriting = true
 		s.goroutine.Run(0, s.writeOutput)
@@ -53,10 +57,14 @@ func (s *socket) runWithGrant(cost time.Duration, action func()) {
 	s.gate.GrantCPU(admission.Read, s.Node.ScaleCost(cost), func() { s.goroutine.Run(cost, action) })
 }
 
-// writeOutput sends all queued messages together.
+// writeOutput sends all queued messages together. Small ones that precede a large page leave first, as their bytes would.
 func (s *socket) writeOutput() {
 	messages, sizeBytes := s.output, s.outputBytes
-	s.output, s.outputBytes, s.isWriting = nil, 0, len(messages) > 0
+	if s.smallCount > 0 {
+		messages, sizeBytes = messages[:s.smallCount], s.smallBytes
+	}
+	s.output, s.outputBytes, s.isWriting = s.output[len(messages):], s.outputBytes-sizeBytes, len(messages) > 0
+	s.smallCount, s.smallBytes = 0, 0
 	finishWrite := func() {
 		s.cluster.AfterFunc(s.rtt/2, func() { s.receiveMessages(messages) })
 		s.writeOutput()
