@@ -78,6 +78,21 @@ func TestUpdateThatAProxiedClientLeavesBehindIsQueuedAtItsRoom(t *testing.T) {
 	require.Equal(t, []int{0, 1}, []int{entry.queue.CountEntries(), f.queue.CountEntries()})
 }
 
+func TestShutdownWaitsForTheHandoverOfAProxiedClient(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	entry, _ := f.startForeignGateway()
+	client := entry.connectClient()
+	f.service.SetInterceptor(func(_ string, _ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+		done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "no quorum"))
+	})
+	client.sendMessage(yjs.MessageSyncStep2, encodeInsertion(1, 0, "last words"))
+	client.sendMessage(yjs.MessageQueryAwareness, nil)
+	client.readMessage()
+	client.socket.CloseRead(t.Context())
+	require.NoError(t, entry.Shutdown(t.Context()))
+	require.Equal(t, 1, f.queue.CountEntries())
+}
+
 func TestHandshakeIsRefusedUnlessANodeWithTheLabelAcceptsIt(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
 	entry, network := f.startForeignGateway()

@@ -152,6 +152,8 @@ func (h *Handler) Shutdown(ctx context.Context) {
 			return
 		}
 	}
+	// A tunnel that the end of the process resets may lose the updates that it has not delivered.
+	waitUntil(ctx, func() bool { return h.config.Proxy.CountUpstreams() == 0 })
 	// This process may be the last that the node's disk has.
 	h.config.Queue.RetryNow()
 	waitUntil(ctx, h.config.Queue.IsBlocked)
