@@ -28,6 +28,8 @@ store some of the new documents. Each row is one run of 90 s.
 On real processes, 8 nodes loaded 25,000 documents on four cores, and one of them got an eighth of a core. With 242 shards it handed 16 over in each round, and the load took 18.5 s against 19.2 s
 without this change. With 33 shards it kept 10, and the load took 28 s against 25.5 s. These single runs on a busy machine show that the mechanism works and loses nothing, but no gain: the other nodes had no idle core either.
 
+The random simulator seldom has a busy owner. A build without the thresholds, which handed shards over in every round, had 2,894 handovers among the faults of 400 seeds, and no violation.
+
 ## Wrong guesses
 
 - **Delay would show who has spare capacity.** A closed loop queues at one node, and another at 90% of its capacity has no delay. It took shards, became the bottleneck, and returned them.

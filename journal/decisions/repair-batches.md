@@ -78,6 +78,8 @@ Such runs differ by a tenth, so each gain is read from the profile.
 | A claimed state is compacted for the resident catalog once, instead of at each of its steps | 22; about 9 |
 | The log reuses the buffers of both frames that are in progress | 10, and 13% of the allocated bytes; none |
 
+The sweep also decodes into one reused state, as the census does. That gain was not measured.
+
 A state's values and its log could not share one scan, because the Bloom filters index them apart. Recycling the memtables' chunks would save a fifth of the allocated bytes, and was not tried: scans hand out slices of them.
 
 ## The typist on one processor

@@ -96,6 +96,7 @@ func New(dependencies Dependencies) *Repairer {
 	r.reviewTimer = r.Env.Clock.NewTimer(r.reviewOwned)
 	r.closed = closedSweep{repairer: r, mover: &closedMover{repairer: r, handler: &r.closed, class: admission.Repair, cost: closedRepairCost}}
 	r.closed.sweep = r.Engine.Catalog().NewSweep(maxClosedMoveCount, &r.closed)
+	r.closed.sweep.BorrowStates()
 	r.drain = drainSweep{repairer: r}
 	r.drain.sweep = r.Engine.Catalog().NewSweep(maxRepairCount, &r.drain)
 	r.census = censusSweep{repairer: r}
