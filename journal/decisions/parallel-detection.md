@@ -56,3 +56,11 @@ event now has both.
 - A crash needs no timeout. Its time is a reconnect, three rounds of election and one of commit, so 300 ms needs a next site within
   about 30 ms. With 80 ms to the next site, a silent failure takes about 1 s.
 - A node that has recently stalled adds that stall to each of five timer steps. That is the price of not failing over under load.
+
+## At the edge of a failed region
+
+When Europe was cut off in the bad day at full size, nodes in Istanbul, Nicosia, Tbilisi and Almaty took themselves for isolated up to seven times in 5 s, and were then bypassed as unstable. Their five nearest
+failure domains were silent. Any other answer ended the verdict, and the next check chose the next five, which were silent too.
+
+For two minutes, checks now include the peer whose answer has ended a verdict. The first false verdict remains, and lasted 13 to 250 ms there. Always including a distant peer would avoid it, but would add that peer's RTT to the failover from every
+true isolation. `TestNodeBesideAFailedRegionTakesItselfForIsolatedAtMostOnce` had three verdicts without the change.

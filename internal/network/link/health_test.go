@@ -101,6 +101,36 @@ func TestIsolationIsDistinguishedFromPeerFailure(t *testing.T) {
 	n.waitUntil(3*time.Second, func() bool { return !a.IsIsolated() })
 }
 
+func TestNodeBesideAFailedRegionTakesItselfForIsolatedAtMostOnce(t *testing.T) {
+	n, a, _ := startPair(t)
+	var region []*process
+	for index := range 20 {
+		region = append(region, n.startNode(fmt.Sprint("near", index)))
+		require.NoError(t, a.runCall(region[index]))
+	}
+	n.getExtraDelays = func(*endpoint, *wire.Frame) []time.Duration { return []time.Duration{20 * time.Millisecond} }
+	distant := n.startNode("distant")
+	require.NoError(t, a.runCall(distant))
+	n.blocked[[2]string{"a", "b"}] = true
+	for _, near := range region {
+		n.blocked[[2]string{"a", near.env.Self.Name}] = true
+	}
+	verdictCount := 0
+	for _, near := range region {
+		_ = a.runCall(near)
+		n.runFor(300 * time.Millisecond)
+		if a.IsIsolated() {
+			verdictCount++
+			require.NoError(t, a.runCall(distant))
+		}
+	}
+	require.LessOrEqual(t, verdictCount, 1)
+
+	n.blocked[[2]string{"a", "distant"}] = true
+	require.Error(t, a.runCall(distant))
+	require.True(t, a.IsIsolated())
+}
+
 func TestOldAcknowledgementDoesNotEndASuspicion(t *testing.T) {
 	n, a, b := startPair(t)
 	require.NoError(t, b.runCall(a)) // b does not acknowledge the reply yet.

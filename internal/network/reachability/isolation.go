@@ -13,6 +13,8 @@ const (
 	// isolationCheckPause follows a check that has found no isolation, so that a failed region does not cause one for each
 	// failed dial. An isolation that starts after the check makes no peer overdue sooner.
 	isolationCheckPause = timeouts.ProbeDelay
+	// witnessLifetime is how long checks include a witness, which may be distant and then delays a true verdict by its RTT.
+	witnessLifetime = 2 * time.Minute
 )
 
 // isolationCheck distinguishes a failed peer from a failure of this site's own network.
@@ -22,6 +24,13 @@ type isolationCheck struct {
 	// startedEarly means that the first peer of sample was only overdue when the check started.
 	startedEarly bool
 	pausedUntil  time.Duration
+}
+
+// isolationWitness is the peer whose answer has ended the last verdict of isolation. At the edge of a failed region,
+// each check would otherwise find further nearby peers silent, and the node would flap.
+type isolationWitness struct {
+	peer      *Monitor
+	expiresAt time.Duration
 }
 
 // MayBeIsolated reports that peers in several other failure domains were probed, and all are overdue.
@@ -54,6 +63,9 @@ func (t *Tracker) StartIsolationCheck(silent *Monitor) {
 		return
 	}
 	sample := []*Monitor{silent}
+	if w := t.witness; t.env.Clock.Now() < w.expiresAt && !w.peer.IsSuspected() && w.peer.link.Node().FailureDomain != silent.link.Node().FailureDomain {
+		sample = append(sample, w.peer)
+	}
 	for len(sample) < isolationSampleSize {
 		next := t.findNearestPeer(sample)
 		if next == nil {
@@ -80,8 +92,12 @@ func (t *Tracker) findNearestPeer(sample []*Monitor) (nearest *Monitor) {
 	return nearest
 }
 
-func (t *Tracker) endIsolationCheck(responsive *Monitor) {
+// endIsolationCheck follows an answer of responsive. wasIsolated is the verdict before it.
+func (t *Tracker) endIsolationCheck(responsive *Monitor, wasIsolated bool) {
 	if t.isolation.sample != nil && t.isInOtherDomain(responsive) {
+		if wasIsolated {
+			t.witness = isolationWitness{responsive, t.env.Clock.Now() + witnessLifetime}
+		}
 		t.isolation = isolationCheck{pausedUntil: t.env.Clock.Now() + isolationCheckPause}
 	}
 }

@@ -154,9 +154,10 @@ func (m *Monitor) RecordRoundTrip() {
 	if m.IsSuspected() {
 		m.tracker.env.Logger.Info("peer is reachable again", "peer", m.link.Node().Name)
 	}
+	wasIsolated := m.tracker.IsIsolated()
 	m.markAnswering()
 	m.Detector.recordAnswer()
-	m.tracker.endIsolationCheck(m)
+	m.tracker.endIsolationCheck(m, wasIsolated)
 }
 
 // RecordSample takes the duration of a round trip, and reports whether RTT has used it.

@@ -27,6 +27,7 @@ type Tracker struct {
 	network              networkDelay
 	overdueCount         int
 	isolation            isolationCheck
+	witness              isolationWitness
 	reports              silenceReports
 }
 
