@@ -40,6 +40,10 @@ A second build refused every handshake that would take such a node over 10 ms. I
 At a thousandth of a core the subscriber is silent without any handshake, so no rule for handshakes can fix it, and a timer outside the event loop would wait for the same CPU.
 `TestStarvedNodeTellsItsSubscriber` is the last row, and is expected to fail.
 
+A starved node also silences the subscribers at the other nodes of its site, for the documents in its range. Its busy notices prevent a suspicion, while pushes wait in its queue.
+One of 1,000 seeds found that, at a slowdown of 1,092, in a build that forced handovers of home shards. `TestSubscriberBehindAStarvedRouterIsTold` is expected to fail.
+The gateway could send `unavailable` to its sessions while that node reports a delay of 4.5 s. That was not built: it would reach every listener of an overloaded site at once, and the reconnections that follow were not measured (I10).
+
 ## Cost
 
 One more message for each push that takes 4.5 s, and a timer for each read of a session. Neither was measured.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
@@ -164,6 +165,32 @@ func TestStarvedNodeTellsItsSubscriber(t *testing.T) {
 	for range 30 {
 		s.Dial(s.getNode("G"), s.getNode("G"), func() bool { return false }, func(testbed.Connection) {})
 	}
+	s.runFor(10 * time.Second)
+	s.writeAt("A")
+	s.runFor(maxSubscriberSilence)
+	var symptom error
+	if subscriber.reader.Position() < s.group.Seq() && !subscriber.isStalled {
+		symptom = fmt.Errorf("the subscriber has had neither the edit nor an error for %v", maxSubscriberSilence)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestSubscriberBehindAStarvedRouterIsTold(t *testing.T) {
+	s := newScript(t, func(config *clusterConfig) { config.nodeCounts[len(config.nodeCounts)-1] = 2 })
+	gateway, router := s.getNodes("Z")[0], s.getNodes("Z")[1]
+	if ring := getFabric(gateway).Overlay(); ring.RangePeer(ring.LocalSite(), location.Position(s.key)).IsSelf() {
+		gateway, router = router, gateway
+	}
+	subscriber := s.addClient(viewerClient, func() *world.Node { return gateway })
+	s.runUntil(func() bool { return subscriber.isOpened })
+	router.SetCPUSlowdown(1000)
+	// The router handles these more slowly than they arrive, and its busy notices prevent a suspicion.
+	owner := s.getNode("A")
+	s.repeatEvery(time.Millisecond, func() {
+		owner.Do(func() {
+			getFabric(owner).Links().GetPeer(router.Self).Send(&wire.Message{Body: &wire.Message_UnreachablePeers{UnreachablePeers: &wire.UnreachablePeers{}}})
+		})
+	})
 	s.runFor(10 * time.Second)
 	s.writeAt("A")
 	s.runFor(maxSubscriberSilence)
