@@ -46,6 +46,8 @@ With a quarter of the CPU time stolen it did 5,000 a second, and its floor is 2,
 
 The pace is unchanged. A faster sweep would delay the recoveries that requests wait for, and those are bound by P5. Until the node is ready its clients stay at the neighbours, which costs them only the distance.
 
+In the bad day at full size (56acb2be), which had the changes to the memory but not yet the rest, that site's six nodes started within 1 to 5 s of the heal, and were ready 9 to 20 s later.
+
 ## The failover
 
 A neighbour needs about 1 ms for each client: a handshake, a token, an open, an election and a read. The profile is flat, so the last of 3,600 clients cannot be served in under 3 s. But most of them are not typing, and
@@ -76,6 +78,12 @@ All changes together ran against 4b65043c on a quiet machine, alternately and th
 | `faults/listener-failover`, 1,000 clients | 234 to 274; 297 to 352 | 493 to 582; 367 to 414 | 395 to 479; 419 to 461 |
 
 The p99 of y-websocket has not gained, because it is that of quiet clients. In the small crowd, typists lose about 60 ms to the listeners that now come sooner.
+
+With 6,000 clients and no standbys, four cores are too few: typists' p99 was 5 s, because their handshakes queue with those of the quiet clients. Go clients also dialled the crashed node 30,500 times while they waited.
+Not repeating a refused dial left 13,500 in one run, with the same latencies. It was dropped, because an outage of the client's own network can refuse dials too, and the first ack after one then took over 1 s.
+
+The bad day ran before these changes. Its 54,000 clients failed over to twelve nodes on two 8-core hosts, whose use and steal together reached 94 and 100% of their CPU time. Those nodes got 0.5 to 0.9 cores each, spent a third
+of that on handshakes, and had delays of up to 3 s. The typists' median was 12 s. No order of the clients makes up for that shortage, and the spread cannot exceed 8 s without breaking P5 after a short crash.
 
 - **Rejected:** taking the standby as soon as the client's own site refuses. After a change of the client's network the standby is dead too, and the client would leave its site without evidence.
 - **Rejected:** a fixed wait for the standby's warning. When only a load balancer has failed, no warning comes. A first version still awaited the standby's pong for 2 s, which a
