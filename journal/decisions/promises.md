@@ -14,7 +14,7 @@ a record of clients' requests can show. A name in quotes is a rule in the audit'
 | Writable within 10 s of a heal (P5) | "P5 writable", "P5 subscription_continues", "Yjs converges", with about a thousand documents. The scenarios check it at scale, where it is [missed](../../docs/reference/known-issues.md) |
 | No ping-pong, and storms stay bounded | Not in a record. `internal/placement`'s tests and the scenarios |
 | A document exists once, and a deleted one stays deleted (I6, I9) | The "I6" rules, with old disks from before the moves and deletions |
-| A first byte or a refusal within 5 s (I10) | "API no_hang". "API read_ends" bounds the rest of a read |
+| A first byte or a refusal within 5 s (I10) | "API no_hang". "API transfer_ends" bounds the rest of a read, and of a large edit after `InProgress` |
 | Load alone causes no failover, and a node stays within its memory (I10) | Not in a record. The simulator's overload monitor |
 | An answer is final (I11) | "API refusal_has_no_effect", "API snapshot_never_reverts", "I11 move_is_final", "API fenced", "API history_changed" |
 | Errors have the documented code, status and retry hint | "API documented_error" |

@@ -54,14 +54,14 @@ func findResolutionTime(attempts []*history.Event) time.Duration {
 	return refusedAt
 }
 
-// checkDuration requires a prompt result, or from a read with content a prompt first byte. A fault may stall the rest of
-// that content, but only until the next recovery timeout.
+// checkDuration requires a prompt result, or from a transfer a prompt first byte. A fault may stall the rest of
+// a transfer, but only until the next recovery timeout.
 func (c *checker) checkDuration(event *history.Event) {
 	answeredAt := event.End
-	if event.FirstByteAt > 0 && event.Kind.IsRead() && (event.Limit == nil || *event.Limit > 0) {
+	if event.FirstByteAt > 0 && event.HasTransfer() {
 		answeredAt = event.FirstByteAt
 		deadline := c.findRecoveryDeadline(answeredAt + c.timeouts.Response)
-		c.expectTrue(event.End <= deadline, "API read_ends", event, "the first byte arrived at %v, and the rest was due at %v", answeredAt, deadline)
+		c.expectTrue(event.End <= deadline, "API transfer_ends", event, "the first byte arrived at %v, and the rest was due at %v", answeredAt, deadline)
 	}
 	c.expectTrue(answeredAt-event.Start <= c.timeouts.Response || c.wasNodeSilent(event), "API no_hang", event,
 		"the request took %v at a node that answered other requests", answeredAt-event.Start)

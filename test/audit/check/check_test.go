@@ -272,9 +272,14 @@ var plantedViolations = map[string]func(record){
 		r["read"].Limit, r["read"].FirstByteAt = new(uint32(0)), r["read"].End
 		r["read"].End += 6 * time.Second
 	},
-	"API read_ends: stalled content": func(r record) { r["read"].FirstByteAt = r["read"].End; r["read"].End += 11 * time.Second },
-	"Residency sites: ack":           func(r record) { r["labelled"].StoredAt = []string{"a", "far"} },
-	"Residency sites: replica":       func(r record) { r["resident location"].Replicas[2].Site = "far" },
+	"API transfer_ends: large edit": func(r record) {
+		r["gap"].IsLarge, r["gap"].Protocol, r["gap"].FirstByteAt = true, h.Native, r["gap"].End
+		r["gap"].End += 11 * time.Second
+	},
+	"API no_hang: large edit without InProgress": func(r record) { r["gap"].IsLarge, r["gap"].Protocol = true, h.Native; r["gap"].End += 6 * time.Second },
+	"API transfer_ends: stalled content":         func(r record) { r["read"].FirstByteAt = r["read"].End; r["read"].End += 11 * time.Second },
+	"Residency sites: ack":                       func(r record) { r["labelled"].StoredAt = []string{"a", "far"} },
+	"Residency sites: replica":                   func(r record) { r["resident location"].Replicas[2].Site = "far" },
 	"Residency sites: owner of a copy": func(r record) {
 		r["far copy"] = new(*r["resident final"])
 		r["far copy"].CopyPrefix, r["far copy"].Owner = "copy/", "far"

@@ -31,9 +31,6 @@ const (
 	Revoke Kind = "revoke"
 )
 
-// IsRead reports whether the response to such a request has a document's content.
-func (k Kind) IsRead() bool { return k == Read || k == ReadVersion }
-
 // Messages of a Subscriber.
 const (
 	Delivery    Kind = "delivery"
@@ -144,6 +141,8 @@ type Request struct {
 	AfterID     string    `json:"after_id,omitzero"`
 	// Subject is the "sub" of the token of an append or a broadcast.
 	Subject string `json:"subject,omitzero"`
+	// IsLarge marks an edit above 64 KiB, and after InProgress the edits that wait with it.
+	IsLarge bool `json:"is_large,omitzero"`
 	// HasOldToken says that the token was issued before the document's Revoke, to the subject of that request.
 	HasOldToken bool `json:"has_old_token,omitzero"`
 	// Label is the parameter "residency". HasOtherLabel says that the document exists without it.
@@ -255,6 +254,11 @@ func IsTokenEnd(code string) bool { return code == "token_expired" || code == "t
 func ComputeDigest(data []byte) string {
 	sum := sha256.Sum256(data)
 	return hex.EncodeToString(sum[:8])
+}
+
+// HasTransfer reports whether the request may continue after its first byte: a read with content, or a large edit after InProgress.
+func (e *Event) HasTransfer() bool {
+	return (e.Kind == Read || e.Kind == ReadVersion) && (e.Limit == nil || *e.Limit > 0) || e.IsLarge && e.Protocol == Native
 }
 
 // GetPageEnd returns the seq up to which the receiver of the event's page has the document.

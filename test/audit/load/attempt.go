@@ -8,23 +8,23 @@ import (
 	"github.com/bivane/fabric/test/audit/history"
 )
 
-// attempt times one request. Its ctx ends after attemptTimeout, or for a read with a first byte after operationTimeout.
+// attempt times one request. Its ctx ends after attemptTimeout, or for a transfer with a first byte after operationTimeout.
 type attempt struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	timer       *time.Timer
 	recorder    *history.Recorder
-	kind        history.Kind
+	hasTransfer bool
 	firstByteAt atomic.Int64
 }
 
-func (w *workload) beginAttempt(kind history.Kind) *attempt {
+func (w *workload) beginAttempt(event history.Event) *attempt {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &attempt{ctx: ctx, cancel: cancel, timer: time.AfterFunc(attemptTimeout, cancel), recorder: w.recorder, kind: kind}
+	return &attempt{ctx: ctx, cancel: cancel, timer: time.AfterFunc(attemptTimeout, cancel), recorder: w.recorder, hasTransfer: event.HasTransfer()}
 }
 
 func (a *attempt) handleFirstByte() {
-	if a.firstByteAt.CompareAndSwap(0, int64(a.recorder.GetTime())) && a.kind.IsRead() {
+	if a.firstByteAt.CompareAndSwap(0, int64(a.recorder.GetTime())) && a.hasTransfer {
 		a.timer.Reset(operationTimeout)
 	}
 }

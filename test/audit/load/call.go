@@ -9,6 +9,8 @@ import (
 	"github.com/bivane/fabric/test/audit/history"
 )
 
+const maxSmallEditBytes = 64 << 10
+
 var errFollowsFailure = errors.New("an earlier edit of the same Append has failed")
 
 // operation is a request that may be attempted several times.
@@ -68,7 +70,7 @@ func (w *workload) beginEvent(node Node, protocol string, request operation) his
 		event.Digest = history.ComputeDigest(request.body)
 	}
 	if request.kind == history.Append {
-		event.Subject = w.subject
+		event.Subject, event.IsLarge = w.subject, len(request.body) > maxSmallEditBytes
 		if request.token != "" {
 			event.Subject = decodeSubject(request.token)
 		}
@@ -78,8 +80,8 @@ func (w *workload) beginEvent(node Node, protocol string, request operation) his
 
 // callOnce makes and records one attempt.
 func (w *workload) callOnce(node Node, protocol string, request operation) history.Response {
-	attempt := w.beginAttempt(request.kind)
 	event := w.beginEvent(node, protocol, request)
+	attempt := w.beginAttempt(event)
 	if protocol == history.Native {
 		_, event.Response = w.sendNativeRequest(attempt, node, request)
 	} else {
@@ -97,7 +99,7 @@ func (w *workload) appendBatch(node Node, edits []operation) {
 		for _, edit := range edits {
 			events = append(events, w.beginEvent(node, history.Native, edit))
 		}
-		attempt := w.beginAttempt(history.Append)
+		attempt := w.beginAttempt(events[0])
 		acks, last := w.sendNativeRequest(attempt, node, edits...)
 		last.FirstByteAt = attempt.finish()
 		responses := append(acks, last)

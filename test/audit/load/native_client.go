@@ -36,6 +36,11 @@ func (w *workload) runStorms(ctx context.Context) {
 		client := &nativeClient{workload: w}
 		for _, document := range w.stormDocuments {
 			client.addSession(document, 0.015)
+			if w.drawBoolean(0.5) { // A node confirms the opens of many such writers by their first commits.
+				client.addSession(document, 0)
+				writer := client.sessions[len(client.sessions)-1]
+				writer.skipsHistory, writer.typedCount = true, 1
+			}
 		}
 		stormContext, cancel := context.WithTimeout(ctx, 8*time.Second)
 		client.runConnections(stormContext)

@@ -1,6 +1,9 @@
 package load
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -16,6 +19,8 @@ type session struct {
 	document, clientID string
 	// editProbability is the chance of typing in one tick. It is 0 for a viewer.
 	editProbability float64
+	// skipsHistory is set until a session that starts at the document's end has been opened.
+	skipsHistory bool
 
 	receivedSeq, typedCount, ackedCount uint64
 	openCount                           uint64
@@ -45,16 +50,17 @@ func (s *session) encodeOpen(node Node, id uint32) []*protocol.ClientMessage {
 	}
 	s.openCount++
 	s.openEvent = s.beginSessionEvent(history.Open)
+	open := &protocol.Open{
+		DocumentId: s.document, ClientId: s.clientID, Editor: s.editProbability > 0 || s.typedCount > 0,
+		After: s.receivedSeq, SkipHistory: s.skipsHistory, Token: s.readToken(), RouteToken: s.routeToken,
+	}
+	messages := []*protocol.ClientMessage{{Id: id, Body: &protocol.ClientMessage_Open{Open: open}}}
+	if s.skipsHistory {
+		return messages
+	}
 	presence := &protocol.SetPresence{Data: []byte(s.generateName("cursor"))}
 	s.openEvent.Digest = history.ComputeDigest(presence.Data)
-	open := &protocol.Open{
-		DocumentId: s.document, ClientId: s.clientID, Editor: s.editProbability > 0,
-		After: s.receivedSeq, Token: s.readToken(), RouteToken: s.routeToken,
-	}
-	return []*protocol.ClientMessage{
-		{Id: id, Body: &protocol.ClientMessage_Open{Open: open}},
-		{Id: id, Body: &protocol.ClientMessage_SetPresence{SetPresence: presence}},
-	}
+	return append(messages, &protocol.ClientMessage{Id: id, Body: &protocol.ClientMessage_SetPresence{SetPresence: presence}})
 }
 
 func (s *session) beginSessionEvent(kind history.Kind) history.Event {
@@ -112,11 +118,12 @@ func (s *session) handleMessage(message *protocol.ServerMessage) {
 			Hops: body.Opened.Route.GetForwardCount(), Redirects: body.Opened.Route.GetRedirectCount(),
 		}
 		s.recordEvent(s.openEvent)
+		if s.skipsHistory {
+			s.skipsHistory, s.receivedSeq = false, body.Opened.Seq
+			s.recordPage(s.openEvent.Response)
+		}
 	case *protocol.ServerMessage_Page:
-		event := s.beginSessionEvent(history.Delivery)
-		event.Response = convertPage(body.Page)
-		s.recordEvent(event)
-		s.receivedSeq = event.GetPageEnd()
+		s.recordPage(convertPage(body.Page))
 	case *protocol.ServerMessage_AppendResult:
 		s.handleAppendResult(body.AppendResult)
 	case *protocol.ServerMessage_Presence:
@@ -131,11 +138,34 @@ func (s *session) handleMessage(message *protocol.ServerMessage) {
 		event := s.beginSessionEvent(history.BroadcastDelivery)
 		event.ClientID, event.Subject, event.Digest = body.Broadcast.ClientId, body.Broadcast.Subject, history.ComputeDigest(body.Broadcast.Data)
 		s.recordEvent(event)
+	case *protocol.ServerMessage_InProgress:
+		s.handleProgress()
 	case *protocol.ServerMessage_RouteToken:
 		s.routeToken = body.RouteToken
 	case *protocol.ServerMessage_Closed:
 		s.handleClosed(body.Closed)
 	}
+}
+
+// handleProgress takes InProgress as the first byte for each unanswered large edit, and for the edits that follow one.
+func (s *session) handleProgress() {
+	var followsLargeEdit bool
+	for _, firstClientSeq := range slices.Sorted(maps.Keys(s.unanswered)) {
+		events := s.unanswered[firstClientSeq]
+		followsLargeEdit = followsLargeEdit || slices.ContainsFunc(events, func(event history.Event) bool { return event.IsLarge })
+		for index := range events {
+			if event := &events[index]; followsLargeEdit {
+				event.IsLarge, event.FirstByteAt = true, cmp.Or(event.FirstByteAt, s.recorder.GetTime())
+			}
+		}
+	}
+}
+
+func (s *session) recordPage(page history.Response) {
+	event := s.beginSessionEvent(history.Delivery)
+	event.Response = page
+	s.recordEvent(event)
+	s.receivedSeq = event.GetPageEnd()
 }
 
 func (s *session) handleAppendResult(result *protocol.AppendResult) {
@@ -158,6 +188,7 @@ func (s *session) handleAppendResult(result *protocol.AppendResult) {
 			s.hasFailed = true
 			s.retryAt = time.Now().Add(time.Duration(result.Error.GetRetryAfterMs()) * time.Millisecond)
 		}
+		event.FirstByteAt = events[index].FirstByteAt
 		s.recordEvent(event)
 	}
 	for s.earlyAcks[s.ackedCount+1] {
@@ -182,7 +213,7 @@ func (s *session) detach(outcome history.Response) {
 	}
 	for _, events := range s.unanswered {
 		for _, event := range events {
-			event.Response = outcome
+			event.Error = outcome.Error
 			s.recordEvent(event)
 		}
 	}
