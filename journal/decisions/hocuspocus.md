@@ -50,6 +50,9 @@ provider's insertions. Of 66 closes, 4 were such reconnects. Every counter ended
 Presence merges states, and so drops all but the last message. An edit would be stored. A broadcast is therefore its own message, which floods the tree of feeds once and leaves no state.
 Retrying across a change of the tree would need sequence numbers and a buffer at each feed, and a reconnecting client would still miss messages.
 
+"Once" was wrong at first. In an audit, 4 of about 5,000 broadcasts returned to their senders, and one reached a session twice. By reading, a feed changes its upstream while a broadcast is on its way. Scripts with moves and with a paused router
+did not reproduce that, so the test repeats a relay itself. Each session therefore numbers its broadcasts, and each feed remembers the highest number of each sender for 5 to 10 minutes (`TestBroadcastThatReachesAFeedAgainIsNotRepeated`).
+
 ## Installing from git
 
 npm installs only the root of a repository, and runs only its `prepare` script, although its manual also names `prepack`. The root manifest therefore repeats the library's exports and dependencies,

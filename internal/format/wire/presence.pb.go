@@ -197,7 +197,10 @@ type Broadcast struct {
 	Subject  string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	Data     []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// The sender passed data as a string.
-	IsText        bool `protobuf:"varint,4,opt,name=is_text,json=isText,proto3" json:"is_text,omitempty"`
+	IsText bool `protobuf:"varint,4,opt,name=is_text,json=isText,proto3" json:"is_text,omitempty"`
+	// A random ID of the sending session, and the count of its broadcasts up to this one.
+	OriginId      uint64 `protobuf:"fixed64,761,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	Number        uint64 `protobuf:"varint,762,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +261,20 @@ func (x *Broadcast) GetIsText() bool {
 		return x.IsText
 	}
 	return false
+}
+
+func (x *Broadcast) GetOriginId() uint64 {
+	if x != nil {
+		return x.OriginId
+	}
+	return 0
+}
+
+func (x *Broadcast) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 // BroadcastRelay carries a broadcast across one edge of a document's fan-out tree, in either direction.
@@ -340,12 +357,14 @@ const file_bivane_wire_v1_presence_proto_rawDesc = "" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.bivane.wire.v1.PresenceR\achanges\x12%\n" +
 	"\x0erequests_state\x18\x06 \x01(\bR\rrequestsState\x12,\n" +
-	"\x12refused_client_ids\x18\a \x03(\tR\x10refusedClientIds\"o\n" +
+	"\x12refused_client_ids\x18\a \x03(\tR\x10refusedClientIds\"\xa6\x01\n" +
 	"\tBroadcast\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_text\x18\x04 \x01(\bR\x06isText\"\x8f\x01\n" +
+	"\ais_text\x18\x04 \x01(\bR\x06isText\x12\x1c\n" +
+	"\torigin_id\x18\xf9\x05 \x01(\x06R\boriginId\x12\x17\n" +
+	"\x06number\x18\xfa\x05 \x01(\x04R\x06number\"\x8f\x01\n" +
 	"\x0eBroadcastRelay\x12(\n" +
 	"\x04tier\x18\x01 \x01(\x0e2\x14.bivane.wire.v1.TierR\x04tier\x12\x1a\n" +
 	"\bdownward\x18\x02 \x01(\bR\bdownward\x127\n" +

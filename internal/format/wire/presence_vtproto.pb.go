@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -84,6 +85,8 @@ func (m *Broadcast) CloneVT() *Broadcast {
 	r.ClientId = m.ClientId
 	r.Subject = m.Subject
 	r.IsText = m.IsText
+	r.OriginId = m.OriginId
+	r.Number = m.Number
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -302,6 +305,21 @@ func (m *Broadcast) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Number != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
+		i--
+		dAtA[i] = 0x2f
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.OriginId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OriginId))
+		i--
+		dAtA[i] = 0x2f
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.IsText {
 		i--
 		if m.IsText {
@@ -476,6 +494,12 @@ func (m *Broadcast) SizeVT() (n int) {
 	}
 	if m.IsText {
 		n += 2
+	}
+	if m.OriginId != 0 {
+		n += 10
+	}
+	if m.Number != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1031,6 +1055,35 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsText = bool(v != 0)
+		case 761:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginId", wireType)
+			}
+			m.OriginId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 762:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
+			}
+			m.Number = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

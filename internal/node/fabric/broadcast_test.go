@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -32,6 +33,34 @@ func TestBroadcastReachesEachOtherSessionOnce(t *testing.T) {
 	for _, receiver := range receivers {
 		require.Equal(t, []string{"sender: first", "sender: second", "sender: moved"}, receiver.broadcasts)
 	}
+	require.Empty(t, sender.broadcasts)
+}
+
+// A feed that changes its upstream can get a broadcast from both, or its own from the new one.
+func TestBroadcastThatReachesAFeedAgainIsNotRepeated(t *testing.T) {
+	c := newCluster(t)
+	receiver := c.openSession(0, service.OpenOptions{ClientID: "receiver", Editor: true})
+	sender, neighbour := c.openSession(5, service.OpenOptions{ClientID: "sender"}), c.openSession(5, service.OpenOptions{ClientID: "neighbour"})
+	c.RunFor(time.Second)
+	var first *wire.Broadcast
+	repeatedCount := 0
+	c.OnReceive = func(_, _ *world.Node, frame *wire.Frame) {
+		for _, message := range frame.Messages {
+			if relay := message.GetBroadcastRelay(); relay != nil && first == nil {
+				first = relay.Broadcast
+			} else if string(relay.GetBroadcast().GetData()) == "replaced" {
+				relay.Broadcast = first.CloneVT()
+				repeatedCount++
+			}
+		}
+	}
+	sender.sendBroadcast("once")
+	c.RunFor(time.Second)
+	receiver.sendBroadcast("replaced")
+	c.RunFor(time.Second)
+	require.Positive(t, repeatedCount)
+	require.Equal(t, []string{"sender: once"}, receiver.broadcasts)
+	require.Equal(t, []string{"sender: once"}, neighbour.broadcasts)
 	require.Empty(t, sender.broadcasts)
 }
 

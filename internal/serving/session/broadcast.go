@@ -9,7 +9,7 @@ import (
 )
 
 // A broadcast floods the fan-out tree once: each feed passes it to all its neighbours but the one that sent it. No feed keeps
-// or repeats it, so one that crosses a change of the tree is lost. Both limits drop what exceeds them.
+// or repeats it, so one that crosses a change of the tree is lost, or reaches a feed again, which then drops it. Both limits drop what exceeds them.
 var (
 	// sessionBroadcastLimit covers what one session sends.
 	sessionBroadcastLimit = rateLimit{bytesPerSecond: 256 << 10, burstBytes: service.BroadcastBurstBytes}
@@ -36,6 +36,8 @@ func (b *tokenBucket) tryTake(limit rateLimit, now time.Duration, costBytes int)
 
 type sessionBroadcasts struct {
 	budget tokenBucket
+	// These are the wire.Broadcast.OriginId and Number of the last one.
+	originID, number uint64
 	// waiting holds the messages that precede phaseOpen, which cost waitingBytes together.
 	waiting      []*wire.Broadcast
 	waitingBytes int
@@ -44,7 +46,7 @@ type sessionBroadcasts struct {
 // Broadcast implements service.Session.
 func (s *session) Broadcast(message *wire.Broadcast) {
 	if s.broadcasts == nil {
-		s.broadcasts = &sessionBroadcasts{}
+		s.broadcasts = &sessionBroadcasts{originID: s.feed.manager.env.NewID()}
 	}
 	b, costBytes := s.broadcasts, service.GetBroadcastCost(message)
 	if s.phase == phaseClosed || b.waitingBytes >= service.BroadcastBurstBytes ||
@@ -52,6 +54,8 @@ func (s *session) Broadcast(message *wire.Broadcast) {
 		return
 	}
 	message.ClientId, message.Subject = s.options.ClientID, s.options.Subject
+	b.number++
+	message.OriginId, message.Number = b.originID, b.number
 	b.waiting, b.waitingBytes = append(b.waiting, message), b.waitingBytes+costBytes
 	s.expediteWriterRead()
 	s.flushBroadcasts()
@@ -64,6 +68,29 @@ func (s *session) flushBroadcasts() {
 		}
 		b.waiting, b.waitingBytes = nil, 0
 	}
+}
+
+// originRetention exceeds the time for which a link holds a message.
+const originRetention = 5 * time.Minute
+
+// feedBroadcasts is the state of a feed that has had a broadcast.
+type feedBroadcasts struct {
+	budget tokenBucket
+	// recent and older have the highest Number of each OriginId. recent replaces older at the first broadcast after rotatesAt.
+	recent, older map[uint64]uint64
+	rotatesAt     time.Duration
+}
+
+// admitOnce refuses a message that has passed before, or that a later one of its session has overtaken.
+func (b *feedBroadcasts) admitOnce(message *wire.Broadcast, now time.Duration) bool {
+	if now >= b.rotatesAt {
+		b.recent, b.older, b.rotatesAt = map[uint64]uint64{}, b.recent, now+originRetention
+	}
+	if message.Number <= max(b.recent[message.OriginId], b.older[message.OriginId]) {
+		return false
+	}
+	b.recent[message.OriginId] = message.Number
+	return true
 }
 
 // broadcastSource is a session or a subscriber of a feed. The zero value is its upstream.
@@ -88,7 +115,10 @@ func (m *Manager) HandleBroadcastRelay(from *link.Peer, key string, relay *wire.
 func (f *feed) floodBroadcast(message *wire.Broadcast, source broadcastSource) {
 	env := f.manager.env
 	costBytes := (presenceOverheadBytes + len(message.Data)) * (len(f.sessions) + len(f.subscribers))
-	if !env.ClusterVersion.IsFinalized() || !f.broadcastBudget.tryTake(feedBroadcastLimit, env.Clock.Now(), costBytes) {
+	if f.broadcasts == nil {
+		f.broadcasts = &feedBroadcasts{}
+	}
+	if b, now := f.broadcasts, env.Clock.Now(); !env.ClusterVersion.IsFinalized() || !b.budget.tryTake(feedBroadcastLimit, now, costBytes) || !b.admitOnce(message, now) {
 		return
 	}
 	if f.upstream != nil && source != (broadcastSource{}) {

@@ -35,8 +35,9 @@ type feed struct {
 	// head holds the highest seq and the newest epoch and owner seen. It is nil before the first.
 	head *wire.Page
 	// presence is nil until the feed sees any.
-	presence        *feedPresence
-	broadcastBudget tokenBucket
+	presence *feedPresence
+	// broadcasts is nil until the first one.
+	broadcasts *feedBroadcasts
 	// batcher is nil unless the feed has many sessions and a recent page.
 	batcher *deliveryBatcher
 	// inlineHead backs head, which every edit reads.
