@@ -162,9 +162,11 @@ func TestRequestReportsDialErrorWhenContextEnds(t *testing.T) {
 	cluster.nodes["paris"].setCrashed(true)
 	ctx, cancel := context.WithCancel(t.Context())
 	c, _ := cluster.newClient(client.Config{OnDialError: func(error) { cancel() }})
-	_, err := c.Locate(ctx, "notes")
-	require.ErrorIs(t, err, context.Canceled)
-	require.ErrorContains(t, err, "connection refused")
+	for range 2 { // The second request starts after the end of ctx.
+		_, err := c.Locate(ctx, "notes")
+		require.ErrorIs(t, err, context.Canceled)
+		require.ErrorContains(t, err, "connection refused")
+	}
 }
 
 // Appends fail before or after they are applied, or are answered out of order, while connections drop.

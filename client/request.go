@@ -69,10 +69,11 @@ func (c *Client) retryAttempts(ctx context.Context, documentID string, attempt a
 }
 
 func (c *Client) prepareAttempt(ctx context.Context, documentID string) (conn *connection, token string, err error) {
-	if err := ctx.Err(); err != nil {
-		return nil, "", err
-	}
 	c.mutex.Lock()
+	if ctx.Err() != nil {
+		defer c.unlock()
+		return nil, "", joinLastError(ctx, c.lastDialError)
+	}
 	c.expediteReconnect()
 	c.unlock()
 	if c.config.Token != nil {
