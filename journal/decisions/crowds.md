@@ -84,6 +84,7 @@ Not repeating a refused dial left 13,500 in one run, with the same latencies. It
 
 The bad day ran before these changes. Its 54,000 clients failed over to twelve nodes on two 8-core hosts, whose use and steal together reached 94 and 100% of their CPU time. Those nodes got 0.5 to 0.9 cores each, spent a third
 of that on handshakes, and had delays of up to 3 s. The typists' median was 12 s. No order of the clients makes up for that shortage, and the spread cannot exceed 8 s without breaking P5 after a short crash.
+A node cannot tell a typist's handshake from another before it has paid for it. In `TestTypistFailsOverAheadOfACrowdWithoutStandbys`, which is expected to fail, the typist waits 6.2 s, and 0.36 s without the crowd.
 
 - **Rejected:** taking the standby as soon as the client's own site refuses. After a change of the client's network the standby is dead too, and the client would leave its site without evidence.
 - **Rejected:** a fixed wait for the standby's warning. When only a load balancer has failed, no warning comes. A first version still awaited the standby's pong for 2 s, which a
