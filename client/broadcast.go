@@ -35,15 +35,18 @@ func (s *Session) sendBroadcast(message *Broadcast) error {
 	case s.err != nil:
 		return s.err
 	case s.connection == nil:
+		s.client.expediteReconnect()
 		return ErrNotConnected
 	case !s.connection.hello.GetHasBroadcast():
 		return protocol.NewError(protocol.CodeUpgradePending, "broadcasts need a cluster whose upgrade to 0.4.0 is finalized")
 	}
+	s.client.editedAt = readClock()
 	s.connection.sendMessage(&protocol.ClientMessage{Id: s.id, Body: &protocol.ClientMessage_Broadcast{Broadcast: message}})
 	return nil
 }
 
 func (s *Session) handleBroadcast(message *Broadcast) {
+	s.client.editedAt = readClock()
 	if s.options.OnBroadcast != nil {
 		s.client.queueCallback(func() { s.options.OnBroadcast(message) })
 	}

@@ -37,7 +37,7 @@ var (
 type failover struct {
 	race          *race
 	lastDialError error
-	// editedAt is when the Client last received an edit or an ack.
+	// editedAt is when the Client last had an edit, an ack or a broadcast.
 	editedAt time.Duration
 	// hasFailed is set once a connection has failed.
 	hasFailed bool

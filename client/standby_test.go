@@ -173,6 +173,7 @@ func TestOnlyAQuietClientOfACrowdedNodeDelaysItsReconnect(t *testing.T) {
 		"edit during the delay": {afterLoss: func(_ *client.Client, session *client.Session) {
 			_, _ = session.Submit([]byte("x"))
 		}},
+		"broadcast":          {afterLoss: func(_ *client.Client, session *client.Session) { _ = session.Broadcast(nil) }},
 		"y-websocket update": {afterLoss: func(c *client.Client, _ *client.Session) { c.CheckNode() }},
 	} {
 		t.Run(name, func(t *testing.T) {

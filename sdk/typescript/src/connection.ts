@@ -156,7 +156,7 @@ export class Connection {
     return rttMs;
   }
 
-  /** Notes an edit or an ack, also on another socket to the node. */
+  /** Notes an edit, an ack or a broadcast, also on another socket to the node. */
   recordEdit(): void {
     this.editedAt = performance.now();
   }
@@ -259,7 +259,7 @@ export class Connection {
       return this.avoided.resolve();
     }
     if (message.opened ?? message.response) this.throttle.recordAnswer(message.id);
-    if (message.appendResult ?? message.page) this.recordEdit();
+    if (message.appendResult ?? message.page ?? message.broadcast) this.recordEdit();
     if (message.appendResult) this.transfer.recordAppendResult();
     if (message.inProgress) return this.transfer.recordProgress();
     if (message.pong) return this.handlePong(message.pong);

@@ -60,7 +60,9 @@ export class SessionStream {
 
   /** Returns false if it drops `broadcast`. */
   sendBroadcast(broadcast: protocol.Broadcast): boolean {
+    this.connector.expediteReconnect();
     if (!this.stream || !this.hasBroadcast) return false;
+    this.connector.connection?.recordEdit();
     this.stream.send({ broadcast });
     return true;
   }
