@@ -58,3 +58,16 @@ A room's rate now falls with the node's delay, which gave 0.44 and 0.73 cores, a
 A timeline of the typist's slow acks, with the node pinned to one core, put nearly all of them in the 0.8 s in which the 10,000 states arrive, and in one garbage collection of 0.2 s after it.
 Applying 128 changes at a time with a yield between them, and slices of 64 KiB at least 1 ms apart, gave a p99 of 26, 35 and 35 ms against 35, 35 and 41, with 11 to 14 when idle. That was not kept.
 The collection alone delays about 1% of the acks by 20 ms on one processor, so the goal needs fewer allocations for each state, or a second processor.
+
+An execution trace of the burst, with each goroutine's runs above 3 ms, showed two more causes:
+
+| cause | change |
+|---|---|
+| A goroutine's time slice lasted as long as its last yield. The flusher and the dispatcher of readers each measured the other's slice, so both grew to 4 to 11 ms, and each hop of an ack waited for them | Other slices do not count toward a yield |
+| Entries that a reader skips cost nothing in a slice. After a crowd's removal, one slice scanned for 17 to 20 ms | Each counts as one byte |
+
+That removal was a fault of the bench. A node asks a client for a higher clock by removing its own state, and the bench's clients echoed the removal instead of announcing again. They now do as y-websocket does.
+
+With that bench and the second change, the typist's p99 beside 10,000 y-websocket viewers was 35, 27, 19 and 19 ms. With the first change too, it was 22, 16, 18 and 28 ms. An idle node had 10 to 18 ms, and 18 in that last run.
+The runs alternated on a shared machine, with one processor. So the goal of 10 ms is about met, with no margin. In two pairs, the throughput of y-websocket edits with 100 subscribers each differed by less than the runs of one build.
+What remains is three collections in the burst, whose worker runs for up to 10 ms at once. Most of the allocations are the growth of the tables that hold the states.

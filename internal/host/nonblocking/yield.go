@@ -3,6 +3,7 @@ package nonblocking
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -42,20 +43,26 @@ const minTimeSlice = 150 * time.Microsecond
 // TimeSlice divides the work of one goroutine. Each slice lasts as long as the last Yield took, so the
 // goroutine delays an ack by little, and still gets half of a processor whose event loop is saturated.
 type TimeSlice struct {
-	limit  time.Duration
-	endsAt time.Time
+	limit, duration time.Duration
+	endsAt          time.Time
 }
+
+// slicedTime is the total duration of the process's finished slices. Those within a Yield do not count toward its duration,
+// or the slices of two goroutines would lengthen each other up to their limits.
+var slicedTime atomic.Int64
 
 // StartTimeSlice returns a short slice that starts now. None of its successors exceeds limit.
 func StartTimeSlice(limit time.Duration) TimeSlice {
-	return TimeSlice{limit, time.Now().Add(minTimeSlice)}
+	return TimeSlice{limit, minTimeSlice, time.Now().Add(minTimeSlice)}
 }
 
 // YieldIfExpired calls Yield and starts the next slice, if this one has ended.
 func (s *TimeSlice) YieldIfExpired() {
 	if now := time.Now(); now.After(s.endsAt) {
+		earlierTime := slicedTime.Add(int64(s.duration + min(now.Sub(s.endsAt), s.duration)))
 		Yield()
-		s.endsAt = time.Now().Add(min(max(time.Since(now), minTimeSlice), s.limit))
+		s.duration = min(max(time.Since(now)-time.Duration(slicedTime.Load()-earlierTime), minTimeSlice), s.limit)
+		s.endsAt = time.Now().Add(s.duration)
 	}
 }
 

@@ -10,8 +10,8 @@ const (
 	bytesPerSecond = 32 << 20
 	burstBytes     = 2 << 20
 	// A message costs messageOverheadBytes more than its values, and a reader that gets none costs visitBytes.
-	messageOverheadBytes = 256
-	visitBytes           = 32
+	messageOverheadBytes  = 256
+	visitBytes, skipBytes = 32, 1
 	// The messages of all readers have roundBytes together, within the limits for one.
 	roundBytes                       = 8 << 20
 	minMessageBytes, maxMessageBytes = 4 << 10, 256 << 10
@@ -102,7 +102,7 @@ func (l *Log[K, V]) serveReader(reader *Reader[V], now time.Duration) (costBytes
 		l.current = append(l.current, reader)
 	}
 	if len(values) == 0 {
-		return visitBytes
+		return visitBytes + sizeBytes
 	}
 	reader.recipient.ReceiveChanges(values)
 	l.scratch = slices.Delete(values, 0, len(values))

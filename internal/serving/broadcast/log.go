@@ -118,7 +118,8 @@ func (l *Log[K, V]) compactEntries() {
 	})
 }
 
-// readChanges appends to values what follows the cursor of reader, until that has limitBytes, and advances the cursor.
+// readChanges appends to values what follows the cursor of reader, until that has limitBytes, and advances the cursor. Each entry
+// that it skips counts as skipBytes, because a crowd that leaves makes every reader skip thousands.
 func (l *Log[K, V]) readChanges(reader *Reader[V], values []V, limitBytes int) (_ []V, sizeBytes int) {
 	startCursor := reader.cursor
 	for index := l.findEntryAfter(startCursor); index < len(l.entries); index++ {
@@ -130,6 +131,8 @@ func (l *Log[K, V]) readChanges(reader *Reader[V], values []V, limitBytes int) (
 		isUnseenRemoval := e.IsRemoval && (e.firstVersion > startCursor || e.version <= reader.addedVersion)
 		if !e.isSuperseded && !isUnseenRemoval && e.Author != reader.name {
 			values, sizeBytes = append(values, e.Value), sizeBytes+e.SizeBytes
+		} else {
+			sizeBytes += skipBytes
 		}
 	}
 	reader.cursor = l.lastVersion

@@ -130,3 +130,24 @@ func TestStalledRecipientRetainsNoLaterChurn(t *testing.T) {
 	require.Empty(t, stalled.states)
 	require.Equal(t, 2, stalled.receivedCount)
 }
+
+func TestSkippedEntriesCountTowardASlice(t *testing.T) {
+	const crowdCount = 2000
+	var log Log[int, state]
+	// This reader keeps the removals in the log.
+	witness := addRecorder(&log, -1)
+	for key := range crowdCount {
+		applyState(&log, key, 1, 10)
+	}
+	now := deliverAll(&log, 0)
+	witness.isBlocked = true
+	for key := range crowdCount {
+		applyState(&log, key, 0, 10)
+	}
+	for key := range crowdCount {
+		addRecorder(&log, key)
+	}
+	log.Deliver(now+time.Second, testSliceBytes)
+	require.Positive(t, len(log.current))
+	require.Less(t, len(log.current)*crowdCount, 2*testSliceBytes, "one slice has scanned that many entries")
+}

@@ -51,16 +51,22 @@ func (r *run) prepareYjsPresence(ctx context.Context) (*workload, error) {
 		if err != nil {
 			return nil, err
 		}
-		go echoAwareness(ctx, conn)
-		state := yjs.EncodeAwareness([]yjs.AwarenessEntry{{Client: uint64(1e9 + index), Clock: 1, State: encodeState(index)}})
+		own := yjs.AwarenessEntry{Client: uint64(1e9 + index), Clock: 1, State: encodeState(index)}
+		go echoAwareness(ctx, conn, own)
+		state := yjs.EncodeAwareness([]yjs.AwarenessEntry{own})
 		return func() error { return sendYjsMessage(ctx, conn, yjs.MessageAwareness, state) }, nil
 	})
 }
 
-// echoAwareness returns each awareness message until the connection ends, as y-websocket does.
-func echoAwareness(ctx context.Context, conn *websocket.Conn) {
+// echoAwareness returns each awareness message until the connection ends, as y-websocket does. Like that, it answers
+// the removal of its state own with that state and a higher clock.
+func echoAwareness(ctx context.Context, conn *websocket.Conn, own yjs.AwarenessEntry) {
 	for {
 		payload, err := receiveYjsMessage(ctx, conn, yjs.MessageAwareness)
+		if entries, _ := yjs.ParseAwareness(payload, 1); len(entries) == 1 && entries[0].Client == own.Client {
+			own.Clock = max(own.Clock, entries[0].Clock) + 1
+			payload = yjs.EncodeAwareness([]yjs.AwarenessEntry{own})
+		}
 		if err != nil || sendYjsMessage(ctx, conn, yjs.MessageAwareness, payload) != nil {
 			return
 		}
