@@ -110,11 +110,14 @@ func (w *World) assignGroups(parts []*sitePart, groupCount int, layout HostLayou
 }
 
 // estimateLoads returns each site's share of the CPU time: for its nodes, for its users' documents,
-// and for the replicas of its neighbours' documents.
+// and for the replicas of its neighbours' documents. Scenarios fail the busiest site, so its neighbours also count its users.
 func (w *World) estimateLoads() []float64 {
-	totalWeight := 0.0
+	totalWeight, busiest := 0.0, 0
 	for site := range w.Sites {
 		totalWeight += w.Sites[site].Weight
+		if w.Sites[site].Weight > w.Sites[busiest].Weight {
+			busiest = site
+		}
 	}
 	loads := make([]float64, len(w.Sites))
 	for site := range w.Sites {
@@ -122,6 +125,9 @@ func (w *World) estimateLoads() []float64 {
 		loads[site] += ownerShare*share + idleNodeShare*float64(w.NodeCounts[site])/float64(len(w.Sites))
 		for _, neighbour := range w.ListReplicaSites(site)[1:] {
 			loads[neighbour] += replicaShare * share
+			if site == busiest {
+				loads[neighbour] += ownerShare * share / 2
+			}
 		}
 	}
 	return loads
