@@ -200,6 +200,7 @@ func (r *Recovery) recoverCandidate(asked *candidate) bool {
 			r.engine.CompleteRecovery(asked.key, state, state.Term, raft.Position{Term: state.CheckpointTerm, Index: state.CheckpointIndex})
 		}
 	}
+	r.engine.ReleaseHeldAppend(asked.key)
 	r.forgetRecovery(asked.key)
 	return true
 }

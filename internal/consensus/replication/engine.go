@@ -122,6 +122,7 @@ type Engine struct {
 	// unloadCursor is the number of loaded replicas that the running idle check has yet to visit.
 	unloadCursor int
 	notices      noticeQueue
+	heldAppends  heldAppends
 	spareQueues  map[*link.Peer]*spareQueue
 	damage       damageScan
 	quarantine   *quarantine
@@ -145,6 +146,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler, regi
 	engine.preVoters.purgeTimer = env.Clock.NewTimer(engine.preVoters.purgeReplicas)
 	engine.lag = lagTracker{engine: engine, expiries: map[groupMember]time.Duration{}, timer: env.Clock.NewTimer(engine.lag.reviewMembers)}
 	engine.tails = newTailCache(env)
+	engine.heldAppends.purgeTimer = env.Clock.NewTimer(engine.heldAppends.purgeMessages)
 	engine.newOwners.timer = env.Clock.NewTimer(engine.newOwners.closeUnused)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)
 	engine.openCatalog()

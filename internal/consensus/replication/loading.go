@@ -8,7 +8,6 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
-	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
@@ -81,8 +80,6 @@ func (r *Replica) isIdle(isMemoryShort bool) bool {
 	idleDuration := r.engine.getTime() - r.lastUsedAt
 	switch {
 	case idleDuration < minimumIdleTimeout || r.isInUse():
-		return false
-	case r.deferred != nil && !isMemoryShort && idleDuration < timeouts.Recovery:
 		return false
 	case r.leadership != nil:
 		return !r.isMonitored && (!r.hasServed || isMemoryShort || idleDuration >= ownerIdleTimeout) && !catalog.HasOwnerDuties(r.state)

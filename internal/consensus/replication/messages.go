@@ -81,12 +81,12 @@ func (e *Engine) handleWhileClosed(from *link.Peer, key string, message *wire.Ra
 		return false
 	}
 	if e.catalog.IsRecovering(state) {
-		isDropped := !message.Urgent && !isSmallAppend(message)
-		if isDropped {
+		if !message.Urgent {
 			e.reportUnknownSender(key, state, from, message)
+			e.heldAppends.addMessage(from, key, message)
 			e.handler.HandleUnrecovered()
 		}
-		return isDropped
+		return !message.Urgent
 	}
 	if e.appendWhileClosed(from, key, state, message) {
 		return true
@@ -126,12 +126,11 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 	}
 	if replica.IsRecovering() {
 		e.reportUnknownSender(key, replica.state, from, message)
-		if message.Urgent || replica.deferred == nil && isSmallAppend(message) {
-			replica.deferred = &deferredMessage{from, from.BootID(), message.CloneVT()}
-		}
 		if message.Urgent {
+			replica.deferred = &deferredMessage{from, from.BootID(), message.CloneVT()}
 			e.handler.HandleRecoveryDemand(key)
 		} else {
+			e.heldAppends.addMessage(from, key, message)
 			e.handler.HandleUnrecovered()
 		}
 		return

@@ -51,7 +51,7 @@ type Replica struct {
 	signaler signaler
 	election election
 	votes    votePolicy
-	// deferred is the last urgent message that arrived during the recovery, or else the first small append, or nil.
+	// deferred is the last urgent message that arrived during the recovery, or nil.
 	deferred *deferredMessage
 	// storedMark is the ClosedTerm from which the replica has resumed, until it stores a state without that.
 	storedMark *wire.ClosedTerm

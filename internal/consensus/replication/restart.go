@@ -32,12 +32,6 @@ type deferredMessage struct {
 	message *wire.RaftMessage
 }
 
-// isSmallAppend reports whether message is worth deferring although nothing waits for it. Its leader would otherwise need
-// a heartbeat, a read of its store and another append.
-func isSmallAppend(message *wire.RaftMessage) bool {
-	return len(message.Entries) == 1 && isCommand(message.Entries[0]) && len(message.Entries[0].Data) <= maxSpareEntryBytes
-}
-
 // handleDeferred discards a message of a superseded boot, whose successor may already have a report (I8).
 func (r *Replica) handleDeferred() {
 	deferred := r.deferred
@@ -167,6 +161,7 @@ func (e *Engine) CompleteRecovery(key string, state *wire.ReplicaState, term uin
 func (e *Engine) ResumeReplica(key string, state *wire.ReplicaState) {
 	wasRecovering := e.catalog.IsRecovering(state)
 	e.catalog.MarkRecovered(key, state)
+	e.ReleaseHeldAppend(key)
 	replica := e.replicas[key]
 	if replica == nil {
 		return
