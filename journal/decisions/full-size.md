@@ -9,6 +9,7 @@ One 32-core machine carries about a twentieth of the workday with its clients, a
 2. **The whole workday,** on 606 nodes: are the scenario's bounds met, and where does the time go? Then the bad day.
 3. **The bad day at an eleventh,** before its full size: what does a continent's return break at the true density of connections and replicas? That needs about 60 busy cores, on hosts that stay under half their CPU.
 4. **Is the hosts' steal the cost of waking an idle virtual processor?** The same hosts showed almost none under a constant load. A few hosts can tell, with and without polling in the idle loop.
+5. **Both days again, on the release candidate,** and on the 96 of 120 hosts with the least steal in a short trial: did the fixes hold, and what remains without the worst hosts?
 
 ## Where the time goes
 
