@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/checker"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -42,16 +43,29 @@ func writeDocuments(t *testing.T, c *testbed.Cluster, ids []string, clientID str
 	return c.Now() - startedAt
 }
 
-// This is scenarios/faults/restart-stored.toml with a twentieth of its documents, home shards and processor speed.
 func TestEveryStoredDocumentIsWritableSoonAfterARestart(t *testing.T) {
 	t.Parallel()
+	require.LessOrEqual(t, measureStoredRestart(t, 200_000), checker.MaxRecoveryTime)
+}
+
+func TestEveryDocumentOfALargerNodeIsWritableSoonAfterARestart(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	if duration := measureStoredRestart(t, 300_000); duration > checker.MaxRecoveryTime {
+		symptom = fmt.Errorf("the last document was written %v after the heal", duration)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+// measureStoredRestart is scenarios/faults/restart-stored.toml with a twentieth of documentCount, its home shards and its processor speed.
+func measureStoredRestart(t *testing.T, documentCount int) time.Duration {
 	const scaleDivisor = 20
 	config := fabric.Config{Overlay: overlay.Config{Seeds: []string{"node0"}}}
 	for index := 0; index < location.ShardCount; index += scaleDivisor {
 		config.InitialShards = append(config.InitialShards, index)
 	}
 	var ids []string
-	for number := 0; len(ids) < 200_000/scaleDivisor; number++ {
+	for number := 0; len(ids) < documentCount/scaleDivisor; number++ {
 		if id := fmt.Sprint("document", number); location.HomeShardIndex(location.DocumentKey(id))%scaleDivisor == 0 {
 			ids = append(ids, id)
 		}
@@ -78,5 +92,5 @@ func TestEveryStoredDocumentIsWritableSoonAfterARestart(t *testing.T) {
 	c.Nodes()[0].Start()
 	duration := writeDocuments(t, c, ids, "probe")
 	t.Logf("the last document was written %v after the heal", duration)
-	require.LessOrEqual(t, duration, checker.MaxRecoveryTime)
+	return duration
 }
