@@ -93,3 +93,15 @@ Seeds 1 to 54 of all loads now have no long queue, late answer, false failover o
 | `storm` without another site | 23 and 41, at 57 and 73% | The handshakes alone need half of the time, and the clients that have connected have priority over the others |
 | `storm` with other sites | 5 and 50: acks take 22 and 45 ms instead of 6, for the first seconds after the load | The documents follow their editors. The pacer's cost of a move is that of a normal core, and these nodes are 30 and 40 times slower |
 | `creations` | 48, at just below 85% | Refusals |
+
+## False failovers under pastes
+
+A model that checked the known issues against their tests ran more seeds of that one load: `simulate overload --load pastes --duration 10s --slowdown 20 --runs 60`.
+
+| build | seeds that miss the goodput | seeds with a false failover |
+|---|---|---|
+| 4b65043c | 13 | 3 |
+| With the changes above | 17 | 6 |
+
+In seed 11, both followers suspected the owner at the same moment, with "no acknowledgement within the timeout" and no reported delay. The cause was not traced further, and nothing was tried.
+`TestPastesOnASaturatedUplinkKeepTheirGoodputAndCauseNoFailover` is expected to fail for both bounds.

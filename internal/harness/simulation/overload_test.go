@@ -88,6 +88,16 @@ func expectBrokenBounds(t *testing.T, config OverloadConfig, firstSeed uint64, k
 	knownbug.ExpectFailure(t, symptom)
 }
 
+// About one seed in four misses the goodput, and one in ten has a false failover.
+func TestPastesOnASaturatedUplinkKeepTheirGoodputAndCauseNoFailover(t *testing.T) {
+	for _, bound := range []string{"low goodput", "false failover"} {
+		t.Run(bound, func(t *testing.T) {
+			t.Parallel()
+			expectBrokenBounds(t, OverloadConfig{Load: "pastes", Duration: 10 * time.Second, CPUSlowdown: 20}, 1, bound)
+		})
+	}
+}
+
 func TestDownloadsFromAVerySlowNodeCauseNoFailover(t *testing.T) {
 	t.Parallel()
 	config := OverloadConfig{Load: "downloads", Duration: 10 * time.Second, CPUSlowdown: 40}
