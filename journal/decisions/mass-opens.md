@@ -14,7 +14,7 @@ In `scenarios/faults/restart-stored.toml`, one of three nodes with 200,000 repli
 | The network | 200 to 350 bytes a document and node, at 200 Mbit/s | 3 s |
 | The generator | It used 1.1 of its 4 cores | No limit |
 
-The round trips alone give about 6.5 s, so the goal leaves little for queues. The loops are the limit: the busiest was 92% busy, at about 60 µs a document.
+The round trips alone give about 6.5 s, so the goal leaves little for queues. The loops are the limit.
 
 ## Changes
 
@@ -51,20 +51,65 @@ Two thirds of the open's rise are collections, because a [small heap now has les
   So the direct path for local owners gained less in the scenario than in the driver.
 - Polling `/metrics` starts a census, which was a tenth of the first profiles.
 
+## From 14 s to 10 s
+
+After those changes the busiest loop needed 60 µs a document and had 42. Its profile was flat and bound by cache misses, so each further change removes work instead of speeding it up.
+
+The figures are µs of the event loop for a document at Warsaw, Barcelona (restarted) and Lisbon. They are from single runs of the bench itself, with 120,000 documents and `perf`, on four cores of a busy machine.
+The generator's CPU time did not change with the code, so it shows the noise. Changes in one row were not measured apart, and their shares come from the profiles before and after.
+
+| change | loops | generator |
+|---|---|---|
+| None | 72, 62, 76 | 63 |
+| A writer's first commit confirms its open | 58, 52, 60; and 52, 47, 55 | 54; 50 |
+| An exponential search of the catalog's tags, and its last result (5.8 µs became about 3); a closed follower appends without a load (about 2 µs); 16 calls of fingerprints instead of 8. This window is later, and includes the comparisons | 60, 55, 67 | 64 |
+| The first edit shares the first commit of an election (about 4 µs, and one of four round trips); comparisons wait while the node is loaded (4); no record in the answer and no placement for a writer (3); no lookup for a queued notice (1) | 42, 37, 40 | 51 |
+
+The simulated case has a fixed cost for each message, so its figures are exact. Its restarted node has lost the closes of two thirds of its replicas, which makes it a test of the surveys.
+
+| change, each on top of the last | last write |
+|---|---|
+| None | 13.3 s |
+| The changes above | 12.5 s |
+| A founder that has no checkpoint yet campaigns without a pre-vote | 11.2 s |
+| A recovering replica gets a small append after its recovery, and its leader sends no heartbeats until then | 10.1 s |
+| After an election with a tail, the first edit announces the first commit | 9.8 s |
+| The held append outlasts the replica's idle timeout | 9.6 s |
+
+On 32 quiet cores, the scenario took 13.0 s after the third row of the first table, beside a second run. After all changes it took 11.0 s on a machine that had just started, and 9.9 s in the next run there.
+Such a virtual machine pays for the first touch of each page, which was up to a sixth of a loop.
+
+**A writer** is an editor's session that skips the history. Its subscribing read and three tiers of feeds were a third of the busiest loop, and most writers close before they use them. The owner now returns the seq before a new
+edit, which is linearizable because the edit was ordered after the open arrived. A retry proves nothing, so it is followed by the ordinary read. A writer that stays pays for its read 250 ms later, so the gain is only for those that close,
+as backends and the bench's probes do. The rule applies above 200 writers a second. A threshold on the node's delay would switch off as soon as it worked.
+
+**Sharing the first commit** changes no rule of Raft, because a leader may append at any time. The owner used to wait for its first commit only to know that its state machine was current, and a wholly applied log shows that too.
+A simulator seed found that a retry on this path was acknowledged without `stored_at`, which was fixed.
+
+| rejected | why |
+|---|---|
+| Terms that are unique to a boot | They need room between two terms, so each election and each epoch that clients see would change. They would save the remaining round of votes |
+| A vote request that carries the edit | With three voters, one acceptance is an election. But the candidate would have to order the edit before it may store it |
+| Profile-guided optimization | In concurrent runs, the nodes used 4.07 times the generator's CPU time with it, and 4.02 without. The loops wait for memory |
+| Touching the heap's next pages outside the loop | The runtime would not know that they are resident, and would never return them |
+| Loading a recovering replica to hold its append | A test forbids that load, rightly. A map holds the messages instead |
+
+A wrong guess was that the restarted node recovers within a second. Under this load it took 4 to 11 s, because each document that is written before its fingerprint has an answer needs a survey.
+
 ## What stands in the way
 
-The busiest loop needs 60 µs a document and has 42. Its profile is flat, and is bound by cache misses: a document takes about 150 allocations and 17 KB on each node.
+The steady rate is 23,000 documents a second, with loops that are 89, 73 and 94% busy. The start and the surveys cost another 1.3 s. So the limit is about 200,000 replicas, and a slower processor misses it.
 
-| part of the busiest loop | share | what could remove it |
+| part of Warsaw's loop, 38 µs a document | share | what could remove it |
 |---|---|---|
-| The gateway, three tiers of feeds, and routes | 45% | One tier for a session whose node is the site's router; one request for an open with its first edit |
-| Allocation, which overlaps the other rows | 25% | Half is the first touch of pages while the heap grows from its idle size |
-| Raft messages | 20% | The first edit's commit can confirm the open, which saves four of eight messages. The open would then follow the ack |
-| Decoding and writing replica states | 12% | Scalars apart from the configuration |
+| Decoding and writing replica states | 22% | Scalars apart from the configuration, and a tail's flag apart from both. That is a new stored format |
+| Raft messages | 22% | No votes after a restart |
+| Loading an owner and ordering its edit | 20% | Fewer and smaller objects for an owner |
+| Allocation, which overlaps the other rows | 17% | The same |
+| The early close | 10% | A close without a checkpoint |
+| Writes to sockets | 6% | Another goroutine, which would wait behind the collector |
 
-At the restarted node, elections and the surveys of the documents that were written during its start add about a third. Terms that are unique to a boot would remove two of its three round trips.
-
-Typists had a p99 of 182 to 218 ms during the scenario, and about 70 ms afterwards. Admission starts 128 requests in each delay of the loop, so 15,000 opens a second imply a delay of 8 ms at each hop.
+Typists had a p99 of 182 to 218 ms during the scenario when it took 14 s. Admission starts 128 requests in each delay of the loop, so 15,000 opens a second imply a delay of 8 ms at each hop.
 A lower count would shorten that, and also the batches that the throughput needs.
 
 ## An idle node
