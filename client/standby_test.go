@@ -283,6 +283,15 @@ func TestClientLeavesANodeThatHasRefusedAnotherConnection(t *testing.T) {
 	waitForSite(t, connects, "london")
 }
 
+func TestClientLeavesASiteThatIsIsolatedForAnotherConnection(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, gateway.Config{}, "paris", "london")
+	c, connects := cluster.newClient(client.Config{})
+	waitForSite(t, connects, "paris")
+	c.ReportIsolation(cluster.nodes["paris"].URL)
+	waitForSite(t, connects, "london")
+}
+
 func TestClientDoesNotReturnToANodeThatHasNoRoomForItsProviders(t *testing.T) {
 	t.Parallel()
 	const maxConnections = 10

@@ -44,6 +44,16 @@ func (c *Client) ReportRefusal(baseURL string) {
 	}
 }
 
+// ReportIsolation makes the Client leave the site of baseURL, if it still uses that node. Call it when a connection to the URL of
+// WatchNode ends with "site_isolated", because a site that is cut off from only some others still answers pings.
+func (c *Client) ReportIsolation(baseURL string) {
+	c.mutex.Lock()
+	defer c.unlock()
+	if conn := c.connection; conn != nil && conn.baseURL == baseURL {
+		c.failConnection(conn, protocol.NewError(protocol.CodeSiteIsolated, "the node at %s has closed another connection for that reason", baseURL))
+	}
+}
+
 // WatchNode returns the client URL of the node that the Client uses, and a context that ends when the Client
 // leaves that node or ctx ends. A y-websocket or HTTP client that then connects again shares the Client's choice of
 // site and its failover. A Client with seeds first finds its nearest site, unless the seed is near.

@@ -41,6 +41,11 @@ With 1% loss and doubled jitter, no document failed over and no edit was resent,
 - **Reporting a close to y-websocket.** It waits 200 ms before it reconnects, and drops the awareness states. The class calls `onopen` again instead.
 - **Pings on the y-websocket connection.** They would save the third connection, but need a second copy of the liveness rules and of the choice of sites.
 
+## A partial partition
+
+A site that is cut off from only some others answers pings, and closes a provider's socket with `site_isolated`. The class did not pass that to its client, which has no session to hear it on, so the provider
+reconnected to the same node until the heal: 26.5 s in a run where typists waited 0.1 s. The client now leaves the site, as it does for a session.
+
 ## The workday on 303 sites
 
 One run with all these changes and [those of placement](two-region-tail.md) is in `docs/performance.md`. The run of 0.3.0 beside it is void for tails, because its host stalled for 5 s. It shows that

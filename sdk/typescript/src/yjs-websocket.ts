@@ -133,6 +133,9 @@ export class FollowingWebSocket {
         const gapMs = MAX_GAP_MS + yieldMs;
         this.gapTimer ??= setTimeout(() => this.finish(status ?? ABNORMAL_CLOSE), gapMs);
       }
+      // A site that is cut off from only this document still answers the client's pings.
+      if (status?.reason.startsWith("site_isolated:"))
+        connection.close(createRetryableError("site_isolated", status.reason));
       // The client's own connection may be about to end for the same reason.
       await raceAbort(connection.measureRtt(), this.controller.signal);
       if (!status || connection.closeReason) continue;

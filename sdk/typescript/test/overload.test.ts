@@ -130,6 +130,18 @@ test("a client leaves a node that refuses the socket of its y-websocket provider
   await expect.poll(() => client.endpoint?.site).toBe("london");
 });
 
+test("a y-websocket provider leaves a site that is cut off from its document", async () => {
+  const { node, client } = await openSession();
+  const socket = new (client.createYjsWebSocketClass())("ws://ignored/yjs/notes");
+  await new Promise((resolve) => (socket.onopen = resolve));
+  const reopenedAt = new Promise((resolve) => {
+    socket.onopen = socket.onclose = () => resolve(client.endpoint?.site);
+  });
+  const [, providerSocket] = node.server.clients;
+  providerSocket!.close(1013, "site_isolated: the site cannot reach the document's replicas");
+  expect(await reopenedAt).toBe("london");
+});
+
 test("a quiet client of a crowded node delays its reconnect until it has an edit", async () => {
   const { node, client, session, send } = await openSession();
   const reconnectSpreadMs = (node.reconnectSpreadMs = 2 ** 30);

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/gobwas/ws/wsutil"
@@ -103,8 +104,12 @@ func (c *yjsClient) runSocket(ctx context.Context, path *connection, failureCoun
 		if err != nil {
 			return err
 		}
+		err = c.runConnection(connected, path, baseURL, runLocked)
+		if closed, _ := errors.AsType[wsutil.ClosedError](err); strings.HasPrefix(closed.Reason, protocol.CodeSiteIsolated) {
+			path.getClient().ReportIsolation(baseURL)
+		}
 		// After a close, the wrapper pings the node to find out whether its client stays there.
-		if err = c.runConnection(connected, path, baseURL, runLocked); isTerminalClose(err) || sleepFor(connected, path.siteRTT) && connected.Err() == nil {
+		if isTerminalClose(err) || sleepFor(connected, path.siteRTT) && connected.Err() == nil {
 			if errors.Is(err, errYjsHandshake) {
 				path.getClient().ReportRefusal(baseURL)
 			}

@@ -80,12 +80,24 @@ func (s *yjsSocket) receiveMessage() (yjs.MessageType, []byte, error) {
 	if err := s.stream.SetReadDeadline(time.Now().Add(yjsSilenceTimeout)); err != nil {
 		return 0, nil, err
 	}
-	data, err := wsutil.ReadServerBinary(struct {
-		io.Reader
-		io.Writer
-	}{s.input, s.stream})
-	if err != nil {
-		return 0, nil, err
+	for {
+		messages, err := wsutil.ReadServerMessage(s.input, nil)
+		if err != nil {
+			return 0, nil, err
+		}
+		for _, message := range messages {
+			if !message.OpCode.IsControl() {
+				return yjs.ParseMessage(message.Payload)
+			}
+			err := wsutil.HandleServerControlMessage(s.stream, message)
+			if message.OpCode == ws.OpClose {
+				// The handler takes the code 1013 for a violation, and drops its reason.
+				code, reason := ws.ParseCloseFrameData(message.Payload)
+				err = wsutil.ClosedError{Code: code, Reason: reason}
+			}
+			if err != nil {
+				return 0, nil, err
+			}
+		}
 	}
-	return yjs.ParseMessage(data)
 }
