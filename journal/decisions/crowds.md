@@ -50,7 +50,7 @@ In the bad day at full size (56acb2be), which had the changes to the memory but 
 
 ## The failover
 
-A neighbour needs about 1 ms for each client: a handshake, a token, an open, an election and a read. The profile is flat, so the last of 3,600 clients cannot be served in under 3 s. But most of them are not typing, and
+A neighbour needs about 1 ms for each client: a handshake, a token, an open, an election and a read. The profile is flat, so the last of 3,500 clients cannot be served in under 3 s. But most of them are not typing, and
 none of the work was in the order of need. Counting the dials also showed 3,900 to the neighbour for 3,570 clients, although 2,137 of those took over their standby in the end. Each had begun a handshake while its standby's answer was queued.
 
 These are single runs with four nodes and the generators on four cores of a busy machine. Each row adds to the one before.

@@ -87,6 +87,7 @@ Querétaro had two nodes in the first and six in the second, so the failover gai
 The start, the false failovers and the moves are worse, and are the next leads. Mexico City's hosts had 17 and 13% steal instead of 1 and 13%, and ran the handshakes of their own reconnecting clients, so it is not known whether the start itself has become slower.
 The false failovers that were printed all left Mexico City 10 to 20 s after the heal, while its nodes were still starting. 14,276 of the moves went from Guadalajara to Querétaro: clients now stay away from a site that is not ready,
 and chose the next nearest. Steady-state p99 was 90 to 400 ms, against 75 to 100 before; the hosts with 23 to 29% steal held Guadalajara and Querétaro. No y-websocket client missed the final write.
+[The later work](crowds.md) found the causes of the start and of those failovers.
 
 ## The first bad days
 
