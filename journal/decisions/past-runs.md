@@ -410,3 +410,66 @@ in alternating runs. When both shared the same cores, which removes that noise, 
 
 The fault scenarios with seed 77 ran at 799625d, the comparison of creations and opens at 5a4ec30, and saturation, the workday and the four placements at 3ce8265. The other figures without a mark in
 Performance are of commits between b45131c and this one, each measured when its subject was changed.
+
+## Replaced by runs of 0.4.0
+
+These are of 0.3.0. † marks release 0.1.0, and ‡ a later build without overload control.
+
+### Failovers
+
+Each scenario in `scenarios/faults` ran on one host, once with seed 77, or with seeds 191 to 193 where it has three figures. Most have 48 nodes and
+1,500 edits/s. None of these runs had a false failover, but one of three earlier runs of `isolate` had one ‡. The limit for a failover is 1 s.
+
+| Scenario | Failover p99, ms | Longest recovery, s |
+|---|---|---|
+| `crash` | 394 | 0.2 |
+| `pause` | 518 | 0.2 |
+| `isolate` | 545 | 0.2 |
+| `hung-disk` | 451 | 0.3 |
+| `wipe` | 320 | 0.3 |
+| `destroy` | 303 | 0.4 |
+| `rollback`, on a host short of CPU | 493 | 0.4 |
+| `disk-full`, on such a host | 499 | 0.7 |
+| `region-cut`, on such a host | 562 | 0.9 |
+| `partial-partition`, on such a host | 782 | 0.9 |
+| `restart` ‡ | 260, 481, 483 | 0.6 |
+| `cores-down` ‡ | 222, 202, 363 | 0.7 |
+| `reconnect-storm` ‡ | 834, 600, 662 | 0.3 |
+| `clock-skew` ‡ | 216, 268, 246 | 0.6 |
+
+Repair took 7.0 s after `wipe` and 7.2 s after `destroy`. On a host short of CPU, the slowest ack of `rolling-restart` missed its limit of 1 s
+with 1,039 ms. A document that is moving between continents when its owner fails can miss the limit too, with up to 1.5 s †.
+
+### Moves and routing
+
+Each scenario ran on one host, with seeds 191 to 193 or with the first of them. Times are in ms.
+
+| Scenario | Figure | Result | Goal |
+|---|---|---|---|
+| `travel` ‡ | Time until the document has followed, p50 | 161, 193, 276 | 1,000 |
+| | The same, p99 | 1,014, 1,112, 1,092 | 3,000 |
+| `handover` ‡ | Time until the document has followed, p50 | 626, 668, 616 | 1,000 |
+| | Ack of an edit in flight, p99 | 211, 487, 324 | 431, missed once |
+| `cold-open` ‡ | Open with the owner at a nearby site, p50 | 33, 41, 50 | 50 |
+| `stale-routes` ‡ | Forwards, p99 and maximum | 0 and 2 | 1 and 3 |
+| | Cold open at a random site, p99 | 572 | 1,000 |
+| `large-document` † | Move of 100 MB; slowest ack meanwhile | 18,600; 380 | |
+
+### One busy document
+
+These ran three times on one 32-core machine, with 2 nodes at the site and `--processors 4`. Times are above the network path.
+
+| Scenario | Ack p99 | Delivery p99 | Goal for delivery |
+|---|---|---|---|
+| `busy-document`: 200 editors, 2,000 edits/s | 4.7 ms | 8.6 ms | 20 ms |
+| `large-audience`: 5,000 viewers too, 100 edits/s | 6.9 to 9.5 ms | 22 to 24 ms | 20 ms, missed |
+
+One write to each of 5,200 sockets takes the site about 10 ms. Release 0.3.0 is no faster: in one run of `large-audience` on 20 cores of a busy
+machine, its delivery p99 was 31 ms, against 26 ms for a build without overload control.
+
+### Storms
+
+| Scenario | Figure | Result, ms | Goal |
+|---|---|---|---|
+| `storm-fast --disk emulated`, on 20 cores of a busy machine | The same | 39 | 10, missed |
+| `storm-small-site --disk emulated`, on 16 such cores | The same | 52 | 10, missed |
