@@ -156,7 +156,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [simulated-overload.md](decisions/simulated-overload.md): how the simulator charges CPU time, the collapses that it reproduces, and what it found.
 - [spin-models.md](decisions/spin-models.md): exhaustive models of creation, the replica life cycle, recovery and forwarding.
 - [independent-check.md](decisions/independent-check.md): checking the promises from outside, against what clients sent and received.
-- [promises.md](decisions/promises.md): what the brief and the documentation promise, and the check of each.
+- [promises.md](decisions/promises.md): what the requirements and the documentation promise, and the check of each.
 - [editor-check.md](decisions/editor-check.md): checking the editors' interfaces from outside, and the faults that it found.
 - [emulation.md](decisions/emulation.md): giving real processes wide-area delays without root.
 - [tcp-emulation.md](decisions/tcp-emulation.md): packet loss and congestion windows, compared with the kernel.
@@ -169,7 +169,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 
 ## Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. The [known issues](../docs/reference/known-issues.md) list those that are open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. The [known issues](../docs/reference/known-issues.md) list those that are open, or link to the page that states the limit.
 
 - [A resumed node applied a large edit that its client had abandoned](bugs/abandoned-large-body.md)
 - [A move that had timed out undid the next, confirmed move](bugs/abandoned-move-undoes-next-move.md)
@@ -186,7 +186,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A backup of another release's cluster omitted the client windows](bugs/backup-omits-client-windows.md)
 - [A backup or restore retried an overloaded document for ever](bugs/backup-retries-overload-for-ever.md)
 - [Backups and restores timed out on a slow link](bugs/backup-timeout-on-slow-link.md)
-- [Two differences in one transaction turned emoji into U+FFFD (partly open)](bugs/batched-differences-corrupt-emoji.md)
+- [Two differences in one transaction turned emoji into U+FFFD](bugs/batched-differences-corrupt-emoji.md)
 - [A node with a blocked event loop and contended CPUs answers after 10 s](bugs/blocked-loop-answers-late.md)
 - [A browser repeated a snapshot, and its first copy overwrote a later one](bugs/browser-repeats-snapshot.md)
 - [A busy page skipped its stored edits](bugs/busy-page-skips-stored-edits.md)
@@ -205,9 +205,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Concurrent cold reads filled a link and never finished](bugs/cold-read-collapse.md)
 - [A commit waits for a throttled transfer](bugs/commit-waits-for-throttled-transfer.md)
 - [A Yjs snapshot with every update was refused](bugs/complete-yjs-snapshot-refused.md)
-- [Concurrent edits doubled a saved emoji, or cancelled its deletion (open)](bugs/concurrent-edits-double-saved-emoji.md)
+- [Concurrent edits doubled a saved emoji, or cancelled its deletion](bugs/concurrent-edits-double-saved-emoji.md)
 - [Concurrent Yjs requests took a node to 3.4 times its `memory_mb`](bugs/concurrent-yjs-requests-exceed-memory.md)
-- [No open finishes on very slow uplinks](bugs/congestion-collapse.md)
+- [No open finishes on very slow uplinks (open)](bugs/congestion-collapse.md)
 - [The console stayed green while its node was paused](bugs/console-of-paused-node.md)
 - [A second offline reload with an outdated cache deleted a saved paragraph](bugs/copied-cache-releases-deletion.md)
 - [TypeScript's `create` returned false for a document that the call had created](bugs/create-returns-false-after-retry.md)
@@ -221,7 +221,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A deletion from between disconnect and connect was not stored until the sync](bugs/deletion-while-disconnected-not-stored.md)
 - [The demo showed a stopped cluster as live](bugs/demo-of-stopped-cluster.md)
 - [A large edit and its digest counted as retries of each other](bugs/digest-matches-large-edit.md)
-- [`disconnect` forgets the unsaved changes of an unloaded subdocument (partly open)](bugs/disconnect-forgets-unloaded-subdocument.md)
+- [`disconnect` forgets the unsaved changes of an unloaded subdocument](bugs/disconnect-forgets-unloaded-subdocument.md)
 - [The runbook for original disks lost quorums, and then edits](bugs/disks-return-after-revival.md)
 - [A distant site could rarely read a Yjs document in which a job replaced values](bugs/distant-yjs-reader-starves.md)
 - [A divided Yjs update showed half of a change](bugs/divided-yjs-update.md)
@@ -231,7 +231,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A drain waits silently while another site is full](bugs/drain-waits-for-full-site.md)
 - [A restore by 6312968 does not name the group that it replaced](bugs/earlier-restore-names-no-group.md)
 - [An edit from a pagehide listener that was older than the client was lost](bugs/early-pagehide-listener.md)
-- [An edit after an unpaired high surrogate damaged the next character (partly open)](bugs/edit-after-unpaired-surrogate.md)
+- [An edit after an unpaired high surrogate damaged the next character](bugs/edit-after-unpaired-surrogate.md)
 - [An edit submitted while the page unloaded was lost](bugs/edit-at-unload.md)
 - [Each edit before an emoji retained a copy of the text after it](bugs/edit-before-emoji-retains-text.md)
 - [An edit was applied again as the profile's previous user's](bugs/edit-resent-as-previous-user.md)
@@ -241,7 +241,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An ID that 6312968 created again after a shard revival has two groups of one generation](bugs/equal-generations-after-upgrade.md)
 - [A refused append could take effect after its gateway had forgotten the fence count](bugs/evicted-fence-count.md)
 - [At a low limit on open files, eviction closes peer connections that are in use](bugs/eviction-closes-active-connections.md)
-- [A forgotten client's edit was applied twice](bugs/expired-client-applied-twice.md)
+- [A forgotten client's edit was applied twice (partly open)](bugs/expired-client-applied-twice.md)
 - [One failed getToken showed a stored draft to the next user](bugs/failed-token-shows-previous-draft.md)
 - [A failed write discarded a y-websocket client's last updates](bugs/failed-write-discards-updates.md)
 - [A node reported an ID conflict between two encodings of one value](bugs/false-id-conflict-for-yrs-content.md)
@@ -273,7 +273,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An HTTP request in a callback of the Go library never left a silent node](bugs/go-request-in-callback.md)
 - [Idle sockets held every handshake slot of the peer port](bugs/handshake-slots.md)
 - [Status called a node without any token key healthy](bugs/healthy-without-token-keys.md)
-- [A stopping node discarded the updates of a y-websocket client that has left](bugs/held-yjs-update-discarded-at-stop.md)
+- [A stopping node discarded the updates of a y-websocket client that has left (partly open)](bugs/held-yjs-update-discarded-at-stop.md)
 - [A held y-websocket change was discarded while an earlier one was being retried](bugs/held-yjs-update-discarded-behind-retried-one.md)
 - [A node without memory discarded the updates of a y-websocket client that has left](bugs/held-yjs-update-discarded-without-memory.md)
 - [A held y-websocket change was discarded during an outage](bugs/held-yjs-update-lost-in-outage.md)
@@ -284,7 +284,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A report drew an infinite latency as 10 or 100 ms](bugs/infinite-latency-in-chart.md)
 - [No `init` succeeded after the arbiter had lost its disk](bugs/init-after-arbiter-disk-loss.md)
 - [`init` could place the home shards on a part of the ring](bugs/init-on-partial-ring.md)
-- [Text inserted within a surrogate pair left the editor and the document different (open)](bugs/insertion-inside-pair-diverges-editor.md)
+- [Text inserted within a surrogate pair left the editor and the document different](bugs/insertion-inside-pair-diverges-editor.md)
 - [An emulated isolation that began during a join never ended](bugs/isolation-during-join-never-ends.md)
 - [A y-websocket download that outlasted its token never ended](bugs/interrupted-yjs-download.md)
 - [Jitter drove a node's uplink to its lowest rate](bugs/jitter-throttles-uplink.md)
@@ -297,7 +297,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A restarted last survivor refused `remove --lost` with advice that could not work](bugs/last-survivor-wrong-advice.md)
 - [A burst of cold reads got its first bytes after 8 to 14 s](bugs/late-cold-reads.md)
 - [`doc.gc = false` was ignored after the provider's creation](bugs/late-gc-option-is-ignored.md)
-- [A late repetition gives a provider deleted text](bugs/late-repetition-of-deleted-text.md)
+- [A late repetition gives a provider deleted text (open)](bugs/late-repetition-of-deleted-text.md)
 - [A compaction or a Yjs update was answered after 6 to 9 s](bugs/late-yjs-request.md)
 - [A click before the first sync let two Lexical typists delete a saved paragraph](bugs/lexical-early-caret-deletes-text.md)
 - [The test of lost documents fails on a busy host](bugs/loss-test-fails-on-busy-host.md)
@@ -308,7 +308,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Documents moved onto nodes that a drain had reported as drained](bugs/move-onto-drained-node.md)
 - [A nearly full node never reclaimed deleted data](bugs/nearly-full-disk-never-reclaims.md)
 - [The tombstone of an unregistered newer document blocked moves of the registered one](bugs/newer-tombstone-blocks-moves.md)
-- [The next editor received deleted Yjs text](bugs/next-editor-receives-deleted-text.md)
+- [The next editor received deleted Yjs text (partly open)](bugs/next-editor-receives-deleted-text.md)
 - [nginx refuses some valid document IDs (open)](bugs/nginx-refuses-valid-ids.md)
 - [nginx repeated a write, and its first copy took effect later](bugs/nginx-repeats-writes.md)
 - [With five replicas and four failure domains, an empty disk was not refilled](bugs/no-repair-without-fifth-domain.md)
@@ -322,16 +322,16 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An old tombstone hid a document of a later generation](bugs/old-tombstone-hides-document.md)
 - [An older live document blocked the registration of a newer one, and both served](bugs/older-document-blocks-registration.md)
 - [With Yjs before 13.6.9, a provider dropped received edits](bugs/older-yjs-drops-updates.md)
-- [The only voter that reaches a quorum is not elected](bugs/only-connected-voter-is-not-elected.md)
+- [The only voter that reaches a quorum is not elected (partly open)](bugs/only-connected-voter-is-not-elected.md)
 - [The runbook returned the next original disk during a repair](bugs/original-disks-returned-during-repair.md)
-- [Simulated overloads miss bounds of I10](bugs/overload-bounds.md)
+- [Simulated overloads miss bounds of I10 (partly open)](bugs/overload-bounds.md)
 - [A stored queue above 128 MiB was never sent](bugs/oversized-stored-queue.md)
 - [One part of a backup looked like the whole](bugs/partial-backup-looks-whole.md)
-- [Pastes by y-websocket during an outage are lost (open)](bugs/pastes-during-outage-are-lost.md)
+- [Pastes by y-websocket during an outage are lost](bugs/pastes-during-outage-are-lost.md)
 - [Each PATCH left a permanent client record](bugs/patch-leaves-permanent-record.md)
 - [A resumed node reported its pause as a blocked event loop](bugs/pause-reported-as-blocked-loop.md)
 - [Peer connections took the store's file descriptors](bugs/peers-take-store-descriptors.md)
-- [`PendingEdits` left out the edits of a resumed checkpoint](bugs/pending-edits-omit-checkpoint.md)
+- [`PendingEdits` left out the edits of a resumed checkpoint (partly open)](bugs/pending-edits-omit-checkpoint.md)
 - [A replacement was accepted behind a pending Yjs update](bugs/pending-yjs-element-counts-as-dependency.md)
 - [A forwarding pointer blocked an ID that its revived home shard lacked](bugs/pointer-blocks-free-id.md)
 - [Presence above 16 MiB was dropped without a refusal](bugs/presence-overflow.md)
@@ -398,7 +398,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A node panicked when a site failed during a placement review](bugs/site-fails-during-a-review.md)
 - [A restarted node could give an edit the time of the previous one](bugs/backdated-edit-after-a-restart.md)
 - [An owner that a batch of repairs has replaced is not told](bugs/replaced-owner-is-not-told.md)
-- [A subscriber heard nothing while a slow link delayed its edits](bugs/silent-subscriber.md)
+- [A subscriber heard nothing while a slow link delayed its edits (partly open)](bugs/silent-subscriber.md)
 - [Creations collapsed at one slow owner of home shards](bugs/home-shard-collapse.md)
 - [The audit saw answers just after 5 s](bugs/late-answers-in-the-audit.md)
 - [One client's refusals starve other HTTP writers](bugs/refusals-starve-http-writers.md)
@@ -434,14 +434,14 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A provider applies half of a change that the document already stores (open)](bugs/stored-half-of-yjs-change.md)
 - [A reload with offline edits deleted saved content](bugs/stored-yjs-updates-before-history.md)
 - [Stored typing was never sent between an undone paste and a paste that does not fit](bugs/stored-yjs-updates-behind-undone-paste.md)
-- [Stored Yjs updates deleted saved text when their dependency was lost](bugs/stored-yjs-updates-without-dependency.md)
-- [Typing in a subdocument is stored as the previous user's (open)](bugs/subdocument-edit-has-previous-author.md)
-- [Offline reloads of an edited subdocument take quadratic memory (open)](bugs/subdocument-reloads-take-quadratic-memory.md)
+- [Stored Yjs updates deleted saved text when their dependency was lost (partly open)](bugs/stored-yjs-updates-without-dependency.md)
+- [Typing in a subdocument is stored as the previous user's](bugs/subdocument-edit-has-previous-author.md)
+- [Offline reloads of an edited subdocument take quadratic memory](bugs/subdocument-reloads-take-quadratic-memory.md)
 - [A provider's state omitted a subdocument during a transaction](bugs/subdocument-state-is-late.md)
 - [A subject's new edit was acknowledged as another writer's retry](bugs/subject-edit-taken-for-shared-edit.md)
 - [After a shard revival by 4039bb0 and a later one, `revive` chose the older document without a warning](bugs/successor-of-first-release-revival.md)
 - [A returning disk's deletion erased a revived document](bugs/superseded-deletion-erases-revived-document.md)
-- [A home shard's former voters served beside its revival](bugs/superseded-home-shard-serves.md)
+- [A home shard's former voters served beside its revival (open)](bugs/superseded-home-shard-serves.md)
 - [A provider was synced before it had read its store](bugs/sync-precedes-stored-edits.md)
 - [A synced y-websocket client stayed behind](bugs/synced-client-stays-behind.md)
 - [A terminal error of getToken was ignored at a refresh](bugs/terminal-token-error-ignored.md)

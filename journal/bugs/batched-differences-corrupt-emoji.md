@@ -1,4 +1,4 @@
-# Two differences in one transaction turned emoji into U+FFFD (partly open)
+# Two differences in one transaction turned emoji into U+FFFD
 
 ## Who found it
 

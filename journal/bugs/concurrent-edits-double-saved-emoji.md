@@ -1,4 +1,4 @@
-# Concurrent edits doubled a saved emoji, or cancelled its deletion (open)
+# Concurrent edits doubled a saved emoji, or cancelled its deletion
 
 ## Who found it
 

@@ -1,4 +1,4 @@
-# No open finishes on very slow uplinks
+# No open finishes on very slow uplinks (open)
 
 This bug is open.
 

@@ -1,4 +1,4 @@
-# `disconnect` forgets the unsaved changes of an unloaded subdocument (partly open)
+# `disconnect` forgets the unsaved changes of an unloaded subdocument
 
 **Found by** a model acting as an independent tester.
 

@@ -1,4 +1,4 @@
-# An edit after an unpaired high surrogate damaged the next character (partly open)
+# An edit after an unpaired high surrogate damaged the next character
 
 ## Who found it
 

@@ -1,4 +1,4 @@
-# A forgotten client's edit was applied twice
+# A forgotten client's edit was applied twice (partly open)
 
 **Found by** a model acting as an independent tester.
 

@@ -1,4 +1,4 @@
-# A stopping node discarded the updates of a y-websocket client that has left
+# A stopping node discarded the updates of a y-websocket client that has left (partly open)
 
 **Found by** a model acting as an independent tester.
 

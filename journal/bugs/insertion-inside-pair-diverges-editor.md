@@ -1,4 +1,4 @@
-# Text inserted within a surrogate pair left the editor and the document different (open)
+# Text inserted within a surrogate pair left the editor and the document different
 
 ## Who found it
 

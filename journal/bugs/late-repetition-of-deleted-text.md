@@ -1,4 +1,4 @@
-# A late repetition gives a provider deleted text
+# A late repetition gives a provider deleted text (open)
 
 A model acting as an independent tester found this in 0.4.0 before its release. It is open.
 

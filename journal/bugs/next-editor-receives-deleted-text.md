@@ -1,4 +1,4 @@
-# The next editor received deleted Yjs text
+# The next editor received deleted Yjs text (partly open)
 
 A model acting as an independent tester found this. 6312968 has it too. It is fixed in part.
 

@@ -1,4 +1,4 @@
-# The only voter that reaches a quorum is not elected
+# The only voter that reaches a quorum is not elected (partly open)
 
 **Found by** a model acting as an independent tester, on real processes. Release 6312968 has it too.
 

@@ -1,4 +1,4 @@
-# Simulated overloads miss bounds of I10
+# Simulated overloads miss bounds of I10 (partly open)
 
 This bug is only partly fixed.
 

@@ -1,4 +1,4 @@
-# `PendingEdits` left out the edits of a resumed checkpoint
+# `PendingEdits` left out the edits of a resumed checkpoint (partly open)
 
 **Found by** a model acting as an independent tester. [The new client ID of a resumed session](resumed-checkpoint.md) had caused it.
 

@@ -1,4 +1,4 @@
-# A subscriber heard nothing while a slow link delayed its edits
+# A subscriber heard nothing while a slow link delayed its edits (partly open)
 
 ## Who found it
 

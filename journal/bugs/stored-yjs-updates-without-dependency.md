@@ -1,4 +1,4 @@
-# Stored Yjs updates deleted saved text when their dependency was lost
+# Stored Yjs updates deleted saved text when their dependency was lost (partly open)
 
 ## Who found it
 

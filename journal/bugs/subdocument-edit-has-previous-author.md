@@ -1,4 +1,4 @@
-# Typing in a subdocument is stored as the previous user's (open)
+# Typing in a subdocument is stored as the previous user's
 
 **Found by** a model that tested [the fix for reloaded subdocuments](reloaded-subdocument-lacks-edits.md), which caused it.
 

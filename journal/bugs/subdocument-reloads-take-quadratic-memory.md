@@ -1,4 +1,4 @@
-# Offline reloads of an edited subdocument take quadratic memory (open)
+# Offline reloads of an edited subdocument take quadratic memory
 
 **Found by** a model that tested [the fix for reloaded subdocuments](reloaded-subdocument-lacks-edits.md), which caused it.
 

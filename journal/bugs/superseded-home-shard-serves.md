@@ -1,4 +1,4 @@
-# A home shard's former voters served beside its revival
+# A home shard's former voters served beside its revival (open)
 
 **Found by** a model, while it rebuilt a tester's case of [two owners](returned-disks-give-two-owners.md).
 

@@ -1,9 +1,9 @@
 # The promises of release 0.4.0, and their checks
 
-A model that wrote none of these features listed the promises from the brief and the documentation, and extended [the audit](../../docs/reference/test-tools.md#audit) to each one that
+A model that wrote none of these features listed the promises from the requirements and the documentation, and extended [the audit](../../docs/reference/test-tools.md#audit) to each one that
 a record of clients' requests can show. A name in quotes is a rule in the audit's report. [The independent check](independent-check.md) has the results.
 
-## The brief and the guarantees
+## The requirements and the guarantees
 
 | promise | check |
 |---|---|
