@@ -41,7 +41,7 @@ type election struct {
 	waiters   []func()
 	// earlyWaiterCount is the number of waiters that arrived before the leader's first entry was sent.
 	earlyWaiterCount int
-	// isFirstWaiterAppend is set if waiters starts with that of AwaitOwnerForAppend.
+	// isFirstWaiterAppend is set if waiters starts with an append that AwaitOwnerForRequest has added.
 	isFirstWaiterAppend bool
 	// awaitedOwnerTerm is the last term in which an attempt waited for the expected owner.
 	awaitedOwnerTerm uint64

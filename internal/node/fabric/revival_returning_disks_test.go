@@ -66,7 +66,7 @@ func TestOriginalDisksReturnAfterARevivalIfEachNodeIsDrainedFirst(t *testing.T) 
 	require.Equal(t, []string{"a"}, c.readEdits(6, 0))
 }
 
-// This follows "Return the original disks" in docs/operations/runbooks.md.
+// This follows "Return the original disks" in docs/operations/disaster-recovery.md.
 func TestOriginalDisksReturnOneAtATimeWithEditsThatTheSurvivorMissed(t *testing.T) {
 	c := newCluster(t)
 	c.appendEdits(0, 1, "a")

@@ -46,10 +46,10 @@ func TestHomeShardRefusesACommandThatSpeaksForAnotherNode(t *testing.T) {
 	key := location.DocumentKey(documentID)
 	shardKey := location.HomeShardKey(key)
 	record, shard := c.findStoredRecord(key), c.findStoredRecord(shardKey)
-	thief, forged := c.findStranger(record, shard), record.CloneVT()
+	stolenNode, forged := c.findStranger(record, shard), record.CloneVT()
 	forged.Epoch += 100
 	submitRequest := func(request *wire.Request) *wire.Response {
-		return c.callNode(thief, location.Owner(shard), wire.NewRequestMessage(shardKey, request)).GetResponse()
+		return c.callNode(stolenNode, location.Owner(shard), wire.NewRequestMessage(shardKey, request)).GetResponse()
 	}
 	for _, command := range []*wire.ShardCommand{
 		{Updates: []*wire.KeyedRecord{{Key: key, Record: forged}}},
