@@ -18,7 +18,7 @@ silently give every node a new authority.
 
 In a test with 30 processes under load, on a busy machine, the longest ack was 10 ms during the renewal of all certificates, and 59 ms during the revocation of a node that owned documents.
 
-A later trial by hand, from the pages alone, renewed 30 nodes and revoked two under load: 29,462 acks, none lost, and the slowest took 170 ms. 103 variants of the inventory, the settings and `node.toml` gave no misreading.
+A model that later followed the pages alone renewed 30 nodes and revoked two under load: 29,462 acks, none lost, and the slowest took 170 ms. 103 variants of the inventory, the settings and `node.toml` gave no misreading.
 `--check` had accepted two listeners on one port, and a label's archive that was the common one.
 
 ## The image
