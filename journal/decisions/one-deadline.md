@@ -49,7 +49,11 @@ A step allowed for only 2 MiB/s, so a snapshot of 10 MiB timed out in every atte
 | The owner answers with a timeout after 4.5 s without a commit | Not kept. One log entry needs that long for two followers at 57 KiB/s |
 | **The same after 10 s** | In the simulator, 8 MiB succeed at 512 KiB/s, 2 MiB at 128 KiB/s and 400 KiB at 96 KiB/s, from four kinds of entry node |
 
-At 32 KiB/s, an edit of 100 KiB still got `site_isolated`. The likely cause is that it borrows the control connection, where it delays the link's probes.
+At 32 and 16 KiB/s, an edit of 100 KiB gets `site_isolated` at first, and succeeds in its second or third attempt. The likely cause is that it borrows the control connection, where it delays the link's probes.
+
+A model acting as an independent tester killed the owner 4 s into an append of 3 MiB at 2 Mbit/s. The edit committed, but its attempt timed out at that moment, and the client uploaded it again. In the simulator a move did the same:
+the router learned the new record, and cancelled a call that it could no longer repeat. Such a call now stays (`TestSlowLargeWriteOutlastsAMoveAfterItsDeadline`). That tester's runs were not repeated.
+An owner that fails during the transfer still costs another one.
 An owner of 0.3.0 never answers a stalled request, so the extension starts once the upgrade is finalized.
 
 A backup's read got its status at the deadline, but no further byte while its page was in transit, and the command gives up after 158 s of silence. It was also silent while it waited for admission.

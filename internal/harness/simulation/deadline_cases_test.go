@@ -265,6 +265,21 @@ func newLargeAppend(sizeBytes int) *wire.Request {
 	return &wire.Request{Operation: &wire.Request_Append{Append: edits}}
 }
 
+func TestSlowLargeWriteOutlastsAMoveAfterItsDeadline(t *testing.T) {
+	s := newScript(t)
+	viewer := s.connectClient(viewerClient, "X")
+	s.runUntil(func() bool { return viewer.isOpened })
+	s.writeAt("X")
+	s.getNode("X").Uplink = &world.Uplink{BytesPerSecond: 256 << 10}
+	var response *wire.Response
+	testbed.ConnectTo(s.getNode("X")).Submit(s.id, newLargeAppend(3<<20), func(answer *wire.Response) { response = answer })
+	s.runFor(8 * time.Second)
+	s.moveTo("A", "DEF")
+	s.writeAt("D")
+	require.True(t, s.RunUntil(time.Minute, func() bool { return response != nil }))
+	require.Nil(t, response.Error, response.Error.GetMessage())
+}
+
 func TestLargeWriteIsRefusedOnceItsProgressStops(t *testing.T) {
 	hangDisk := func(node *world.Node) { node.Disk.SetHung(true) }
 	for name, test := range map[string]struct {

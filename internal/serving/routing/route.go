@@ -88,7 +88,9 @@ func (r *Router) openRoute(key string, token []byte) *route {
 func (t *route) enterSending(target *link.Peer) {
 	t.phase, t.target = routeSending, target
 	for _, pending := range t.requests {
-		if pending.call != nil && pending.target != target && !pending.staysInFlight(t.failures.hasFailed()) {
+		// A large request that has outlasted its deadline cannot be sent again, and its old target may still forward it.
+		canResend := t.router.env.Clock.Now() < pending.deadline
+		if pending.call != nil && pending.target != target && canResend && !pending.staysInFlight(t.failures.hasFailed()) {
 			pending.abandonAttempt()
 		}
 	}
