@@ -50,6 +50,8 @@ A step allowed for only 2 MiB/s, so a snapshot of 10 MiB timed out in every atte
 | **The same after 10 s** | In the simulator, 8 MiB succeed at 512 KiB/s, 2 MiB at 128 KiB/s and 400 KiB at 96 KiB/s, from four kinds of entry node |
 
 At 32 and 16 KiB/s, an edit of 100 KiB gets `site_isolated` at first, and succeeds in its second or third attempt. The likely cause is that it borrows the control connection, where it delays the link's probes.
+`TestLargeEditOnAVerySlowUplinkDoesNotIsolateItsSite` is expected to fail. Two models acting as independent testers got the same error on real nodes, with edits of 3 MB: at 2 Mbit/s after the owner was killed, and at 4 Mbit/s
+40 to 55 s after both followers had been paused for 14 s. Neither was traced, and the test covers only the simulator's case.
 
 A model acting as an independent tester killed the owner 4 s into an append of 3 MiB at 2 Mbit/s. The edit committed, but its attempt timed out at that moment, and the client uploaded it again. In the simulator a move did the same:
 the router learned the new record, and cancelled a call that it could no longer repeat. Such a call now stays (`TestSlowLargeWriteOutlastsAMoveAfterItsDeadline`). That tester's runs were not repeated.
