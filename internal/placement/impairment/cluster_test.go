@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	siteCount, nodesPerSite = 4, 3
-	documentCount           = 9
-	siteRTT                 = 10 * time.Millisecond
-	editInterval            = 200 * time.Millisecond
+	defaultSiteCount, nodesPerSite = 4, 3
+	documentCount                  = 9
+	siteRTT                        = 10 * time.Millisecond
+	editInterval                   = 200 * time.Millisecond
 	// normalLatency allows for an owner at a neighbouring site.
 	normalLatency = 3 * siteRTT
 	reactionTime  = 5 * time.Second
@@ -48,7 +48,9 @@ type cluster struct {
 	isolationCount int
 }
 
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T) *cluster { return startClusterWithSites(t, defaultSiteCount) }
+
+func startClusterWithSites(t *testing.T, siteCount int) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, linkDelays: map[*world.Node]time.Duration{}, owners: map[string]string{}}
 	config := fabric.Config{Overlay: overlay.Config{Seeds: []string{"site0-0"}}, Observer: fabric.Observer{OnOwnership: c.recordOwnership}}

@@ -19,6 +19,8 @@ const (
 type lostLinks struct {
 	// peers are overdue here, although other sites have reached them.
 	peers []*link.Peer
+	// returnedPeers have each restarted the period once since the first of peers was added.
+	returnedPeers []*link.Peer
 	// Siblings have reached one of them without a pause from firstReachedAt to reachedAt. renewedAt is when that or a report last happened.
 	firstReachedAt, reachedAt, renewedAt time.Duration
 }
@@ -47,8 +49,12 @@ func (l *lostLinks) recordReached(now time.Duration) {
 }
 
 // recordReturn restarts the period, because a suspected peer has returned. After a large partition the links return over
-// many seconds, and in another order at each node of a site.
-func (l *lostLinks) recordReturn(now time.Duration) { l.firstReachedAt = now }
+// many seconds, and in another order at each node of a site. A peer counts once, or one that flaps would hide the loss.
+func (l *lostLinks) recordReturn(peer *link.Peer, now time.Duration) {
+	if len(l.peers) > 0 && !slices.Contains(l.returnedPeers, peer) {
+		l.returnedPeers, l.firstReachedAt = append(l.returnedPeers, peer), now
+	}
+}
 
 // finishRound forgets the peers that have returned, and reports whether the loss of the others is confirmed.
 func (l *lostLinks) finishRound(now time.Duration) (isConfirmed bool) {

@@ -139,7 +139,7 @@ func (m *Monitor) HandleHealthChange(peer *link.Peer) {
 		m.suspectedPeers[peer] = true
 	} else if m.suspectedPeers[peer] {
 		delete(m.suspectedPeers, peer)
-		m.siblings.lostLinks.recordReturn(now)
+		m.siblings.lostLinks.recordReturn(peer, now)
 	}
 	switch {
 	case isIsolated == m.isIsolated:

@@ -124,6 +124,37 @@ func TestNodeThatLosesTheLinksToItsFollowersIsBypassed(t *testing.T) {
 	require.Equal(t, []string{faulty.Self.Name}, c.listFaultyNodes())
 }
 
+func TestFlappingPeerDoesNotHideTheLostLinksOfANode(t *testing.T) {
+	for _, halfPeriod := range []time.Duration{400 * time.Millisecond, time.Second} {
+		t.Run(halfPeriod.String(), func(t *testing.T) {
+			// With fewer sites, the flapping would make the node unstable by its repeated isolation.
+			c := startClusterWithSites(t, 10)
+			faulty := c.Nodes()[1]
+			followers := c.listFollowers(faulty)
+			isAtFollowerSite := func(peer *world.Node) bool {
+				return slices.ContainsFunc(followers, func(follower *world.Node) bool { return follower.Self.Site == peer.Self.Site })
+			}
+			remote := c.Nodes()[nodesPerSite:]
+			flapping := remote[slices.IndexFunc(remote, func(peer *world.Node) bool { return !isAtFollowerSite(peer) })+2]
+			c.startFault(faults["no WAN"], []*world.Node{flapping}, halfPeriod)
+			var probeFlapping func()
+			probeFlapping = func() {
+				faulty.Do(func() { testbed.GetFabric(faulty).Links().GetPeer(flapping.Self).Probe() })
+				c.AfterFunc(100*time.Millisecond, probeFlapping)
+			}
+			probeFlapping()
+			c.RunFor(3 * time.Second)
+
+			c.Block(func(from, to *world.Node) bool {
+				return from == faulty && isAtFollowerSite(to) || to == faulty && isAtFollowerSite(from)
+			})
+			c.RunFor(reactionTime)
+			require.True(t, getHealth(faulty).IsBypassed)
+			require.Less(t, c.measureLatency(10*time.Second), 2*normalLatency)
+		})
+	}
+}
+
 func TestFlappingNodeStaysBypassedBeyondItsHoldPeriod(t *testing.T) {
 	for _, name := range []string{"no outbound WAN", "links slow by 0.4s", "disk slow by 0.4s"} {
 		for _, halfPeriod := range []time.Duration{600 * time.Millisecond, time.Second, 8 * time.Second} {
