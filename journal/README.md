@@ -398,6 +398,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A node panicked when a site failed during a placement review](bugs/site-fails-during-a-review.md)
 - [A restarted node could give an edit the time of the previous one](bugs/backdated-edit-after-a-restart.md)
 - [An owner that a batch of repairs has replaced is not told](bugs/replaced-owner-is-not-told.md)
+- [A room opens before its node knows of the document's label (open)](bugs/room-opens-before-its-label-is-known.md)
 - [A subscriber heard nothing while a slow link delayed its edits (partly open)](bugs/silent-subscriber.md)
 - [Creations collapsed at one slow owner of home shards](bugs/home-shard-collapse.md)
 - [The audit saw answers just after 5 s](bugs/late-answers-in-the-audit.md)

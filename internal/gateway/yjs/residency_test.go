@@ -1,7 +1,9 @@
 package yjs_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -114,4 +117,70 @@ func TestRoomThatOpensBeforeItsNodeKnowsOfTheLabelEnds(t *testing.T) {
 	client.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
 	client.expectClose(websocket.StatusTryAgainLater, `lacks the document's label "europe"`)
 	entry.waitForRooms()
+}
+
+// heldOpenService is a labelledService whose sessions get no pages, and open only when a function from opens runs.
+type heldOpenService struct {
+	labelledService
+	opens chan func()
+}
+
+func (s heldOpenService) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	return s.labelledService.Open(options, heldOpenListener{listener, s.opens})
+}
+
+type heldOpenListener struct {
+	service.Listener
+	opens chan func()
+}
+
+func (l heldOpenListener) HandleOpened(head *wire.Page, route service.RouteStatistics) {
+	l.opens <- func() { l.Listener.HandleOpened(head, route) }
+}
+
+func (heldOpenListener) HandlePage(*wire.Page) bool { return true }
+
+const earlyText = "early text"
+
+// sendBeforeLabelIsKnown sends earlyText, which no append stores, to a gateway that lacks the document's label and knows of no
+// such document. answerOpen shows the label to its room.
+func sendBeforeLabelIsKnown(t *testing.T) (entry *fixture, author *client, answerOpen func()) {
+	const sessionCount = 2 // The room and the connection have one each.
+	f, opens := startFixture(t, gateway.Config{}), make(chan func(), sessionCount)
+	f.postEdits(encodeInsertion(1, 0, "resident"))
+	entry = f.startGateway(gateway.Config{Service: heldOpenService{labelledService{f.service}, opens}, ProxyNetwork: &unlabelledNetwork{}})
+	f.failAppends(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, false)
+	author = entry.dialClient()
+	author.sendMessage(yjs.MessageUpdate, encodeInsertion(2, 0, earlyText))
+	author.sendMessage(yjs.MessageQueryAwareness, nil)
+	author.readMessage()
+	return entry, author, func() {
+		for range sessionCount {
+			f.service.Run(<-opens)
+		}
+	}
+}
+
+// journal/bugs/room-opens-before-its-label-is-known.md
+func TestUpdateThatPrecedesTheEntryOfItsLabelSurvivesAStop(t *testing.T) {
+	entry, author, answerOpen := sendBeforeLabelIsKnown(t)
+	answerOpen()
+	author.expectClose(websocket.StatusTryAgainLater, `lacks the document's label "europe"`)
+	entry.waitUntil("the update is queued", func() bool { return entry.queue.CountEntries() == 1 })
+	var symptom error
+	if entry.startOnStore(entry.stopGateway(), gateway.Config{}).queue.CountEntries() == 0 {
+		symptom = errors.New("the next start has no queued update")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+// journal/bugs/room-opens-before-its-label-is-known.md
+func TestUpdateThatPrecedesTheEntryOfItsLabelReachesNoOtherDisk(t *testing.T) {
+	entry, author, _ := sendBeforeLabelIsKnown(t)
+	author.closeSocket()
+	var symptom error
+	if bytes.Contains(entry.store.ReadContent(), []byte(earlyText)) {
+		symptom = errors.New("the store of the node without the label has the update")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
