@@ -88,3 +88,16 @@ behind an uplink of 88 KB/s stays silent for too long. Seed 6300292, from an ear
 
 A review of the monitor's rule for resumptions found three ways in which it could accept an unsafe one. It counted no leadership as a promise, although a leader counts its own vote and log without a message.
 It took a higher term on the disk as proof of a later boot's acknowledgements. And it counted confirmations from nodes that were no members. All three are closed.
+
+## The sweeps before 0.4.0
+
+None of these seeds lost or reordered an edit. The last two rows are all the violations in 20,000 new seeds at d07d5151, with 2.6 million acknowledged edits.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 4001481 and three more, of 5,500 | A large write whose answer was lost stayed pending for minutes, because its deadline had been extended for slow links | 49a58549 ends it |
+| 4010770 and two more, of 4,000 | A retry that reopened a document got an ack without `stored_at`, which was filled in before the term's first commit | It is filled in at the confirmation |
+| 5003703 | The subscriber's router was starved, with a queue of 39 s | None. It is a [known issue](../bugs/silent-subscriber.md) |
+| 5006961 | The simulator. It chose archivers by the index of a machine, so the clone of a label's only archiver had no bucket. That ended the label's archive for 3 s, and the earlier edits were rightly discarded | The seed passes if a clone has the configuration of its original |
+
+The simulator's clients never skip the history, so its seeds do not cover the open that a writer's first commit confirms. `test/audit` does.
