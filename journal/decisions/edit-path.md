@@ -153,3 +153,5 @@ before an index expression of the same assignment. The allocation profile showed
 
 No function of ours is above 2% by itself. The time goes to the first read of each of a document's objects, which are in no cache. Reaching the bound needs one flat record for each document and
 messages that are never decoded into objects, which is another implementation of the edit path.
+
+[Alternating runs](../../docs/performance.md#saturation) later showed that 0.3.0 already had this rate, and that 4,096 MiB return most of the loss. The changes above show no gain over 0.3.0 at the default budget, perhaps because an open document has grown from 8.0 to 9.5 KB.

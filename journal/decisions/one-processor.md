@@ -100,3 +100,22 @@ A third of that load ran on four cores of a busy machine, one run after another:
 Each row's figures are single runs. Such a node gained 30% from the scaler and the heartbeats, and has lost that again. The first pacer cost half of it, and caused moves. The present one
 shows no such cost. The likely cause now is the scaler's rule for delays, which a busy machine triggers all the time; bounds of 25 ms instead of 3 and 10 are untried. The cause of the remaining moves is unknown. While the clients
 dialled their standbys, TLS handshakes were 27% of the busiest node's profile.
+
+On a quiet machine, [alternating runs](../../docs/performance.md#a-typical-node) show a gain of 10% and as many moves as with 0.3.0 (117 to 156 against 126 to 133). `perf` on five busy nodes, before the change to `TCP_INFO`, leaves no large item to remove:
+
+| | share |
+|---|---|
+| Writes to clients, with TLS and their loopback delivery | 23% |
+| Reading clients' messages and answering pings | 12% |
+| The scheduler and its polls | 11% |
+| Writes to other nodes | 10% |
+| Handling their messages | 10% |
+| Reading and decoding their frames, with the emulation | 10% |
+| The collector | 5% |
+
+The bound of 400 µs would need two fifths less. Writes alone are a third, and each goes to another socket.
+
+## Against Hocuspocus
+
+With 5,000 documents and 1,000 keystrokes/s, system calls are 33% of the three nodes' samples, the scheduler 8% and the collector 5%. A keystroke takes about 9 reads and 8 writes, and no function of ours is above 1%.
+Hocuspocus delivers before it stores, and has no replicas. At 14,500 keystrokes/s the owner's core is full at 67 µs for each, so four times Hocuspocus's rate leaves no room for a p99 below 50 ms.

@@ -473,3 +473,10 @@ machine, its delivery p99 was 31 ms, against 26 ms for a build without overload 
 |---|---|---|---|
 | `storm-fast --disk emulated`, on 20 cores of a busy machine | The same | 39 | 10, missed |
 | `storm-small-site --disk emulated`, on 16 such cores | The same | 52 | 10, missed |
+
+## The workday on 303 sites, with 997e5b8c
+
+Three runs on 32 cores, without the isolation of the busiest site, had an ack p99.9 of 202 to 213 ms. The longest failover took 206 to 309 ms after the crash, and 52 to 387 ms after the pause.
+39e2c13d later alternated with 0.3.0 three times, but a timeout of 275 s interrupted the final verification of four of those runs, which then wrote no report. They had found no violation until then.
+When clients' own sites fail, 997e5b8c's longest failover of typists was 669 to 775 ms, against 778 to 1,022 ms with 39e2c13d. The cause is unknown.
+The figures of 0.4.0 for the live heap, the requests and the two replays are from builds shortly before 39e2c13d.
