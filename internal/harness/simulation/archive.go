@@ -27,7 +27,9 @@ var objectFaults = world.ObjectFaults{Lost: 0.2, Unconfirmed: 0.2, Slow: 0.1, Ma
 
 // getArchiveConfig makes archivers of two nodes in three.
 func (c *cluster) getArchiveConfig(node *world.Node) archive.Config {
-	if !c.config.hasArchive || node.Index%3 == 1 {
+	// A clone has the configuration of its original. It would otherwise end the archive if that is the only archiver.
+	originalIndex := slices.IndexFunc(c.Nodes(), func(other *world.Node) bool { return other.Self.Name == node.Self.Name })
+	if !c.config.hasArchive || originalIndex%3 == 1 {
 		return archive.Config{}
 	}
 	return archive.Config{
