@@ -5,7 +5,7 @@ were checked again from outside, with [`test/audit`](../../docs/reference/test-t
 documentation alone, by a model that wrote none of the product and fixed none of it.
 
 The sections up to [Wrong guesses](#wrong-guesses) are about the first release. The later ones are about
-[the recovery and fencing rules](#the-recovery-and-fencing-rules) that followed it, and about [overload, the cache and retained copies](#overload-the-cache-and-retained-copies).
+[the recovery and fencing rules](#the-recovery-and-fencing-rules) that followed it, and about [overload, the cache and retained copies](#overload-the-cache-and-retained-copies). The last is about [release 0.4.0](#release-040).
 
 ## Result
 
@@ -396,3 +396,60 @@ The changes that are not listed follow a new interface or rule, and are as stric
 
 This round had no cluster across separate machines, no browser, no torn block on a real disk, and no run of the models or the planted bugs.
 Founding terms, relayed moves, merged appends and the mailbox were read and ran under the audit, but had no constructed sequence of their own.
+
+## Release 0.4.0
+
+[The promises](promises.md) were listed anew, and the audit was extended to them. The model that did this also wrote two of the fixes below, the clock's and the broadcasts', and no other model has checked those.
+
+### The final check, on d07d5151
+
+Thirteen audits at scale 0.5 had 2.2 million acks. **None lost, repeated or reordered an edit, or gave a wrong answer. Three missed a time bound** on four cores that the whole test suite shared, at a load average of up to 76.
+Those three were repeated on eight cores of an idle host. A seed does not fix the timing, so that does not prove the host to be the cause.
+
+| seed | options | slowest edit after a heal | violations |
+|---|---|---|---|
+| 501 | `--tokens --archive-interval 3s`, TypeScript in Node | 10.07 s; repeated, 2.0 s | 1 of P5 and 12 answers after 5 s; repeated, none |
+| 502 | `--removals 1 --full-disks` | 5.3 s | None |
+| 503 | `--upgrade-from` 0.3.0 | 7.4 s; repeated, 3.6 s | 4 answers after 5 s; repeated, none |
+| 504 | `--tokens`, 6 sites of 2 nodes | 5.5 s | None |
+| 505 | `--revive` | 2.5 s | None |
+| 506 | `shared-domains.csv` | 5.5 s | None |
+| 507 | As 504, with a build whose thresholds for evictions, mass opens, divided flushes and filters are a few documents | 3.7 s | None |
+| 508 | `--tokens --upgrade-from` 0.3.0, 6 sites | 3.4 s | None |
+| 509 | `--replicas 5`, 9 sites | 4.3 s | None |
+| 306 | `--overload` | 3.9 s; repeated, 2.4 s | 3 answers after 5 s; repeated, none |
+
+Three small fixes followed that commit. Two more audits on e4a8dbad, which has them, had no violation: seed 510 as 504, and 511 with `--full-disks`.
+
+The rolling upgrade from 0.3.0 passed, and so did the README's commands in a fresh clone. Of the reproductions of earlier bugs, which are not in the repository, 132 passed. Nine of them had to be adapted to the required `subject`, to moved pages
+or to signed commands. Five of nine measurements of availability found unwritable documents, each in [a documented wait](../../docs/guide/guarantees.md#when-a-document-waits).
+An older checker reported 10 refusals after a heal, all of them the single `unavailable` that may [follow a refused append](../../docs/reference/http.md#requests-without-an-answer).
+
+### Findings before that commit
+
+| finding | state |
+|---|---|
+| [An emulated isolation never ended](../bugs/isolation-during-join-never-ends.md), in seed 306 | Fixed |
+| [Edits after a start with a wrong clock had wrong times](../bugs/backdated-edit-after-a-restart.md#the-second-fix) | Fixed |
+| [A broadcast arrived twice, or at its sender](hocuspocus.md#broadcasts) | Fixed. It was in one of the six audits with broadcasts before the fix |
+| The ack of a retry at a re-elected owner had an empty `stored_at`. The edit was stored | Fixed in 2eba7786 |
+| [False failovers on a saturated uplink](../bugs/overload-bounds.md#false-failovers-under-pastes) | A known issue |
+| The audit required the result of a large native edit within 5 s, although the protocol promises only `InProgress` | The rule was wrong. It now requires that, and the result by the end of the next recovery timeout |
+
+These attacks found nothing:
+
+- **The store.** Its tests of power losses and erasures passed with every flush divided. Real nodes were killed 26 times during or just after a divided flush, and 9 times came back as 0.3.0. No sampled document differed, and no replica was quarantined.
+- **Signatures and joining**, on nodes without the authority's key, from 0.3.0: another authority's key and a node's key, a node that missed the finalization, old disks with unsigned drains, 25 kills of a joining seed, a chain of new seeds, and a revoked node with an empty disk.
+
+### Changed tests
+
+| change | verdict |
+|---|---|
+| Two tests of stale home shard voters ran only unfinalized | They now also run with a guarded shard, and each form fails without its mechanism. A first guarded form did not, and was replaced |
+| The simulator accepted `residency_unsatisfiable` after any removal of a labelled node | Now only for a new document while too few labelled domains remain. 600 labelled seeds passed. Its fault `replica_count` still needs five such domains, so a scripted test covers fewer |
+| `TestFlappingLinksAddFewMoves` omits the departures from the slow site | Looser, but right. Arrivals may not rise, which bounds them |
+| The bench counts a document as hit by a fault while it is being created beside the target | Looser, but right |
+| A simulated gateway sends small messages ahead of a large page | Accepted, as the bytes of a real socket leave in that order. Without it, seed 25 of the test of slow downloads has a late answer |
+| The test of a plain session on a slow link sets `accepts_fragments` | As strict for the present libraries. A client without that flag still waits for its download |
+| A simulated clone is an archiver if its original is | Accepted. A real clone has its original's configuration |
+| A third of the audit's documents have a residency | They move among fewer sites. The others are as before |
