@@ -110,7 +110,7 @@ At full size, Europe's 59 sites were cut off for a minute. The storm took 20,000
 |---|---|---|
 | A node in Hong Kong panicked. That and the steal of its hosts fit about half of the false failovers | A site failed between two steps of a review | [Fixed](../bugs/site-fails-during-a-review.md) |
 | The other false failovers that were printed came 4 to 9 s after Europe's return, on all continents | Nodes took their slowly returning links for a fault of their own | [Fixed](../bugs/bypassed-after-a-heal.md) |
-| 46% of the writes that missed P5 were of Mexico City's hosts | Its clients and documents were still moving to and from two neighbours | |
+| 46% of the writes that missed P5 were of Mexico City's hosts | Its clients and documents were still moving to and from two neighbours | [Typists reconnect first](crowds.md) |
 | 44% were of the five hosts of Moscow, Istanbul and Manchester, which had 16 to 47% of their busy time stolen | Documents at the partition's border had a minute's backlog of edits | |
 | Hong Kong's acks took minutes, also without a fault | Its two hosts had over 50% steal for the whole run, and were also the last to load | Hosts are screened before a run |
 
@@ -118,6 +118,54 @@ Loading no longer collapses, and the median host needs 271 s instead of 443. Bot
 
 **Steal is not the cost of waking.** Under a constant load on six of eight processors, 81 of those 96 hosts showed at most 4%, so we guessed that it came from halting. On 12 hosts with the workday's mix, the guests' idle loop
 polled for two periods of 40 s and halted for three. Most hosts had 0 to 6% when they halted and 4 to 6% when they polled, and a host with 45 to 55% kept 33 to 45%. Ack p50 did not change. So the runs leave the hosts' settings alone.
+
+## The release candidate
+
+[Performance](../../docs/performance.md#workday) has the results of both days. Of 121 hosts, the 96 with under 13% steal in a trial of 45 s ran them, and the heaviest sites got the quietest. The screening halved the median steal, so the gains
+below are those of the code, the layout and the hosts together. One host that had passed had up to 53% while it loaded the workday's documents, and was replaced for the bad day.
+
+| | First workday | Second | First bad day | Second |
+|---|---|---|---|---|
+| Ack p50 and p99, ms; on a bad day, the p99 of documents that no fault hit | 34 and 2,020 | 23.5 and 240 | 11,104 | 396 |
+| Writes that missed P5; the longest recovery, s | 43,528; 276 | 12,611; 25 | 34,202; 86 | 20,361; 27 |
+| False failovers | 6,571 | 1 | 23,312 | 0 |
+| Typists' failover p50 after Mexico City's crash, ms | 2,520 | 154 | 11,904 | 1,036 |
+| Half of the hosts had loaded after; the last, s | 443; 853 | 273; 524 | 271; 765 | 267; 502 |
+
+Where the second workday's time went, with the same limits and columns as [the first](#where-the-time-goes):
+
+| phase | limit | half of the hosts | 90% | last | nodes | clients | kernel and tunnels | steal | disk | idle | waiting for other hosts |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Start and `init` | 3 s | 23 s | 24 s | 25 s | 6% | 0% | 6% | 5% | 0% | 76% | 7% |
+| Load 20 million documents | 17 s | 273 s | 322 s | 524 s | 32% | 5% | 17% | 6% | 1% | 23% | 15% |
+| Open 747,000 sessions, from each host's own start | 4 s | 11 s | 17 s | 22 s | | | | | | | |
+| Warm up, run and drain | 320 s | 326 s | 327 s | 328 s | 26% | 16% | 14% | 8% | 2% | 34% | 0% |
+
+| tail | cause |
+|---|---|
+| The workday's writes that missed P5 | All followed the pause of Monterrey, whose two nodes follow 8% of the documents. The bench then wrote to 67,000 documents at once. Those nodes used 1.2 to 1.5 cores for over 40 s, and requests waited 1 to 2 s in the queues of Mexico City and San Antonio. A profile of one shows no single large item |
+| The bad day's | 44% were of Mexico City's hosts. Most others were of the hosts of Moscow, Istanbul, Manchester and Madrid, at or near the partition's border |
+| Two unavailable splits in each run | Not traced |
+
+The bad day's final check wrote and read all 19.9 million documents at random sites in 460 s, and found no lost, doubled, reordered or stale edit.
+
+Each host's CPU use and steal during the run, in percent and in the order of the hosts. The workday is first.
+
+```text
+ 51/4  46/4  65/2  62/7 58/13  62/5  51/6 48/14  64/2  67/4  53/9  59/1 55/15 48/13  53/8  60/6
+ 52/6  49/2  58/4  56/5  56/5 55/14 43/25  50/8 47/27  61/3 47/16  49/3  61/4 55/19 51/26  54/4
+ 54/3  58/8  63/2 51/27  65/2  64/2  57/6  61/5  58/5  57/8  60/1  61/2 54/10  62/8  51/9 54/13
+ 50/3  50/4  65/4 53/25  35/9 37/13  58/9 50/11  37/5 39/11 58/12 60/13 58/10  55/7 54/12  55/4
+ 53/3  60/0  47/6 48/13  68/5  69/3  75/1  72/1  56/7  55/6  57/9 49/27  64/4  59/4 57/10  61/4
+ 57/5 54/20 54/19  67/4 64/16  59/1  66/5  66/3  62/3  61/3  69/4  69/5 57/10  59/4  63/3  63/6
+
+ 56/6 45/32  73/3  74/3  67/2  68/3 57/11  61/4  73/3  75/3  63/4  64/2  68/3 53/21  62/7  64/5
+ 61/4  58/7  61/3  63/6  67/8 62/20  60/2  54/9  59/3 68/15 53/17 52/17 64/10  61/8  71/3  65/9
+ 61/3  67/1 64/11  68/3  66/5  69/6  64/4  65/5 61/10  68/2 58/11  62/6 58/15  65/4  57/2  63/2
+ 41/4  41/6  68/2  67/3  39/1  41/6  69/1  67/2  59/5 51/16  59/4  61/2 57/22  59/2  58/3  67/3
+ 59/3  56/6  65/4  67/5  67/3  64/2  72/3 64/10  63/2 56/12 53/32  69/1  66/3 57/13  64/4  66/5
+59/12  65/2  72/3  73/3  75/2  64/2  70/2  66/5  66/7  66/3  72/3  72/3 59/10  62/3  68/1  66/2
+```
 
 ## Before the full size
 
@@ -144,9 +192,10 @@ formats, whose synthetic stores have even IDs. The rule is now "even, and in the
 
 ## What stands in the way
 
-- **The hosts.** With 15% steal at the median, the goal of 10 ms above the floor at p99 cannot be tested on them: the load generators alone lag by 35 ms at p99.
+- **The hosts.** Even with 5% steal at the median, the goal of 10 ms above the floor at p99 cannot be tested on them: the load generators alone lag by 15 ms at p99, and a sync takes 8 ms.
+- **The busiest nodes' CPU after a heal.** With two nodes for nearly every site, the few largest have ten times the median's work. No run has sized each site by its load.
 - **Home shards are uneven.** A shard's voters are the next five sites on the ring, all shards of a site fall into one node's range, and the voter nearest to a quorum is the owner. By the map's distances, Geneva then owns 31 of
   the 1,024, Thessaloniki 24 and Bishkek 22, where an even share is 1.6 for each node. Creations are thus limited to about 33 times what one node registers, whatever the number of nodes. Rotating the owner trades that against
   the latency of every creation: among the voters within 20 ms of the best, the maximum is 26 for 4 ms more; within 50 ms, 20 for 12 ms; among all, 9 for 39 ms. None is built. A busy owner now [hands shards over](home-shard-owners.md), which needs neither trade.
 - **Followers are uneven.** The two nearest failure domains get the replicas, so Monterrey has 1% of the users and 8% of the replicas. An ack waits only for the nearest, so the third replica could go to a less loaded site. [That gains little](home-shard-owners.md#uneven-followers-of-documents).
-- **Loading is most of a run's cost.** This run took 320 core-hours, of which the load took 185.
+- **Loading is most of a run's cost.** The first workday took 320 core-hours, of which the load took 185. The second took 220 and 115. A node still spends 4 ms on each document.
