@@ -29,6 +29,6 @@ The other scenarios with recorded misses ran unchanged at 57600c33, on one host 
 
 This does not refute the misses on slower hosts. Their nodes ran out of CPU, as in the test below.
 
-[Mass opens](../decisions/mass-opens.md) has the later work, which brought `restart-stored` to about 10 s, and the profile of what remains.
+[Mass opens](../decisions/mass-opens.md) has the later work, which brought `restart-stored` to 10.7 s, and the profile of what remains.
 The simulated case now takes 9.6 s, unchanged, and `TestEveryStoredDocumentIsWritableSoonAfterARestart` is an ordinary test. The time grows with the number of replicas, so
 `TestEveryDocumentOfALargerNodeIsWritableSoonAfterARestart`, which stands for 300,000, is expected to fail.

@@ -51,7 +51,7 @@ Two thirds of the open's rise are collections, because a [small heap now has les
   So the direct path for local owners gained less in the scenario than in the driver.
 - Polling `/metrics` starts a census, which was a tenth of the first profiles.
 
-## From 14 s to 10 s
+## From 14 s to 11 s
 
 After those changes the busiest loop needed 60 µs a document and had 42. Its profile was flat and bound by cache misses, so each further change removes work instead of speeding it up.
 
@@ -78,6 +78,8 @@ The simulated case has a fixed cost for each message, so its figures are exact. 
 
 On 32 quiet cores, the scenario took 13.0 s after the third row of the first table, beside a second run. After all changes it took 11.0 s on a machine that had just started, and 9.9 s in the next run there.
 Such a virtual machine pays for the first touch of each page, which was up to a sixth of a loop.
+Those runs had 64098028, and were interrupted before their verification. Two complete runs of 0ca325b6 took 10.85 s and then 10.67 s, so **P5 is still missed**. Whether a change between the two commits
+or the host explains the second run's 0.8 s is not known. The first candidate is 787eae67, which changed the scheduler's shares under load.
 
 **A writer** is an editor's session that skips the history. Its subscribing read and three tiers of feeds were a third of the busiest loop, and most writers close before they use them. The owner now returns the seq before a new
 edit, which is linearizable because the edit was ordered after the open arrived. A retry proves nothing, so it is followed by the ordinary read. A writer that stays pays for its read 250 ms later, so the gain is only for those that close,
@@ -98,7 +100,7 @@ A wrong guess was that the restarted node recovers within a second. Under this l
 
 ## What stands in the way
 
-The steady rate is 23,000 documents a second, with loops that are 89, 73 and 94% busy. The start and the surveys cost another 1.3 s. So the limit is about 200,000 replicas, and a slower processor misses it.
+The steady rate is 23,000 documents a second, with loops that are 89, 73 and 94% busy. The start and the surveys cost another 1.3 s. These figures are of 64098028. So the limit is about 180,000 replicas, and less on a slower processor.
 
 | part of Warsaw's loop, 38 µs a document | share | what could remove it |
 |---|---|---|
@@ -111,6 +113,18 @@ The steady rate is 23,000 documents a second, with loops that are 89, 73 and 94%
 
 Typists had a p99 of 182 to 218 ms during the scenario when it took 14 s. Admission starts 128 requests in each delay of the loop, so 15,000 opens a second imply a delay of 8 ms at each hop.
 A lower count would shorten that, and also the batches that the throughput needs.
+
+## The other goals at 0ca325b6
+
+`docs/performance.md` has the results. These profiles of `BenchmarkStoredLifecycle` are of 0f3e6d1f, in µs on all three nodes.
+
+| step | total | where it goes |
+|---|---|---|
+| Open | 121 | The collector 34, because 40,000 open documents grow the heap. The owner's load and subscription 21, two closed followers 8, and the tiers of feeds and reads about 25 |
+| First edit | 102 | The collector 17. Two closed followers 18, half of it their state. The owner's ordering, proposal and commit 23, its state 5, and the delivery 4 |
+| Close | 182 | Two followers load, apply and store their tails 44. The owner 17. The summary in the home shard about 30. Memtable flushes 18, and the wake-ups of paced steps about 20 |
+
+`power-loss-stored` took 7.9 s beside two other runs and with 3% steal, where an earlier build had 6.0 s on a quiet host. It was not profiled, so a regression is not excluded.
 
 ## An idle node
 
