@@ -46,8 +46,8 @@ type Environment struct {
 	ArchiveIDs map[string]uint64
 	// MaxClusterVersion is 0, unless a test emulates a build that supports less than version.MaxCluster.
 	MaxClusterVersion version.Cluster
-	// RaiseDiskFormat, unless it is nil, durably makes older builds refuse the disk.
-	RaiseDiskFormat func()
+	// RaiseDiskFormat, unless it is nil, durably makes the builds that lack target refuse the disk.
+	RaiseDiskFormat func(target version.Cluster)
 	// NetworkWarning, unless empty, tells operators how the host makes connections slow.
 	NetworkWarning string
 	// Restart ends this boot soon after the current turn, as a crash does, and starts a new one from the same disk.

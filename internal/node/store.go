@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -44,8 +45,8 @@ func (n *node) openStore(ctx context.Context) (err error) {
 }
 
 // raiseDiskFormat never returns after a failure, like any other operation of the store.
-func (n *node) raiseDiskFormat() {
-	err := storage.RaiseFormat(n.store.GetFS(), n.config.DataDirectory)
+func (n *node) raiseDiskFormat(target version.Cluster) {
+	err := storage.RaiseFormat(n.store.GetFS(), n.config.DataDirectory, int(target))
 	if errors.Is(err, syscall.ENOSPC) {
 		err = errors.Join(err, storage.ErrDiskFull)
 	}

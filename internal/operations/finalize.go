@@ -24,7 +24,7 @@ func (m *Manager) FinalizeUpgrade(done func(error)) {
 		done(err)
 		return
 	}
-	if m.Env.ClusterVersion.IsFinalized() {
+	if m.Env.ClusterVersion.IsAtLeast(version.MaxCluster) {
 		m.spreadState(done)
 		return
 	}
@@ -33,9 +33,13 @@ func (m *Manager) FinalizeUpgrade(done func(error)) {
 			done(err)
 			return
 		}
-		// Nodes check signatures from now on, and the entries so far may have none.
+		var orders []*wire.ClusterEntry
+		if !m.Env.ClusterVersion.IsFinalized() {
+			// Nodes check signatures from now on, and the entries so far may have none.
+			orders = m.Links.Guard().ListEndorsements()
+		}
 		finalization := &wire.ClusterEntry{Key: signing.FormatVersionKey(m.Membership.ClusterID()), Version: uint64(version.MaxCluster)}
-		m.mergeOrders(done, append(m.Links.Guard().ListEndorsements(), finalization)...)
+		m.mergeOrders(done, append(orders, finalization)...)
 	})
 }
 

@@ -50,13 +50,13 @@ func prepareDirectory(fs vfs.FS, directory string) (*pebble.Lock, error) {
 	return lock, nil
 }
 
-// RaiseFormat durably gives the open store in directory disk.FormatVersion, which older builds refuse.
-func RaiseFormat(fs vfs.FS, directory string) error {
+// RaiseFormat durably gives the open store in directory at least targetVersion, which older builds refuse.
+func RaiseFormat(fs vfs.FS, directory string, targetVersion int) error {
 	path := fs.PathJoin(directory, formatFileName)
-	if version, err := readFormatVersion(fs, path); err != nil || version == disk.FormatVersion {
+	if version, err := readFormatVersion(fs, path); err != nil || version >= targetVersion {
 		return err
 	}
-	return writeLine(fs, path, strconv.Itoa(disk.FormatVersion))
+	return writeLine(fs, path, strconv.Itoa(targetVersion))
 }
 
 // lockDirectory keeps other processes out of directory until the lock is closed.

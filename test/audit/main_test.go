@@ -25,7 +25,11 @@ func TestPromisesHoldUnderFaultsWithTokens(t *testing.T) {
 }
 
 func TestPromisesHoldUnderFaultsDuringAnUpgrade(t *testing.T) {
-	runAudit(t, &options{oldBinary: release.BuildPrevious(t)}, 2)
+	runAudit(t, &options{oldBinary: release.BuildPrevious(t, release.Commit030)}, 2)
+}
+
+func TestPromisesHoldUnderFaultsDuringAnUpgradeFromClusterVersion5(t *testing.T) {
+	runAudit(t, &options{oldBinary: release.BuildPrevious(t, release.Commit040)}, 2)
 }
 
 // runAudit requires a run without a violation, and returns its report.

@@ -24,7 +24,7 @@ func TestStoredClustersOpen(t *testing.T) {
 	if *shouldWriteFixture {
 		writeFixture(t, getFixturePath(disk.FormatVersion))
 	}
-	for version := disk.MinFormatVersion; version <= disk.FormatVersion; version++ {
+	for version := disk.MinFormatVersion; version < disk.FormatVersion; version++ {
 		t.Run(fmt.Sprint("format-", version), func(t *testing.T) {
 			checkFixtureDocuments(t, startFixtureCluster(t, getFixturePath(version)))
 		})

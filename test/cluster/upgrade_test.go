@@ -33,8 +33,8 @@ type rollout struct {
 	directory            string
 }
 
-func startRollout(t *testing.T, siteCount int) *rollout {
-	r := &rollout{t: t, oldBinary: release.BuildPrevious(t), newBinary: launchertest.GetBinary(t), directory: t.TempDir()}
+func startRollout(t *testing.T, oldCommit string, siteCount int) *rollout {
+	r := &rollout{t: t, oldBinary: release.BuildPrevious(t, oldCommit), newBinary: launchertest.GetBinary(t), directory: t.TempDir()}
 	r.Cluster = launchertest.Start(t, launcher.Config{
 		Binary: r.oldBinary, Map: launchertest.SelectSites(t, siteCount), NodeCounts: slices.Repeat([]int{2}, siteCount),
 		RequiresTokens: true, HasClientTLS: true,
@@ -125,7 +125,7 @@ func (r *rollout) waitForText(reader *client.Client, text string) {
 
 func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
 	const siteCount = 8
-	r := startRollout(t, siteCount)
+	r := startRollout(t, release.Commit030, siteCount)
 	load, reader := startTypists(t, r.Cluster, 3), dialCluster(t, r.Cluster, r.Nodes()[0])
 
 	// A node of the previous release cannot check a set of nodes, so the first node is checked alone.
@@ -136,7 +136,7 @@ func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
 	}
 	output, err := r.runCommand("upgrade", "finalize")
 	require.Error(t, err)
-	require.Contains(t, output, "8 nodes do not support cluster version 5")
+	require.Contains(t, output, "8 nodes do not support cluster version 6")
 	load.logLongestAck("roll")
 
 	// Each update lacks its dependency, so it is unstored when its node changes the release.
@@ -167,8 +167,8 @@ func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
 
 	require.EqualValues(t, 4, r.getStatus().ClusterVersion)
 	r.waitForCommand("upgrade", "finalize")
-	require.EqualValues(t, 5, r.getStatus().ClusterVersion)
-	r.requireDiskFormat("5", slices.DeleteFunc(slices.Clone(r.Nodes()), func(node *launcher.Node) bool { return node == absent })...)
+	require.EqualValues(t, 6, r.getStatus().ClusterVersion)
+	r.requireDiskFormat("6", slices.DeleteFunc(slices.Clone(r.Nodes()), func(node *launcher.Node) bool { return node == absent })...)
 
 	require.NoError(t, absent.Start())
 	waitUntil(t, func(t *assert.CollectT) {
@@ -176,14 +176,41 @@ func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
 		assert.ErrorContains(t, err, "supports at most 4: upgrade that node")
 	})
 	r.installBinary(r.newBinary, absent)
-	r.requireDiskFormat("5", absent)
-	require.EqualValues(t, 5, r.findNode(absent.Name).MaxClusterVersion)
+	r.requireDiskFormat("6", absent)
+	require.EqualValues(t, 6, r.findNode(absent.Name).MaxClusterVersion)
 	load.logLongestAck("finalize")
 	load.stopAndVerify()
 
 	require.NoError(t, last.Terminate(t.Context()))
 	last.InstallBinary(r.oldBinary)
-	startProcess(t, r.directory, last.Argv()...).waitForOutput(t, "disk format 5 is newer")
+	startProcess(t, r.directory, last.Argv()...).waitForOutput(t, "disk format 6 is newer")
+}
+
+func TestRollingUpgradeFromClusterVersion5(t *testing.T) {
+	const siteCount = 6
+	r := startRollout(t, release.Commit040, siteCount)
+	load := startTypists(t, r.Cluster, 3)
+	for siteIndex := range siteCount / 2 {
+		r.rollSite(siteIndex, r.newBinary)
+	}
+	output, err := r.runCommand("upgrade", "finalize")
+	require.Error(t, err)
+	require.Contains(t, output, "6 nodes do not support cluster version 6")
+	r.requireDiskFormat("5", r.Nodes()...)
+	r.rollSite(1, r.oldBinary)
+	for siteIndex := 1; siteIndex < siteCount; siteIndex++ {
+		r.rollSite(siteIndex, r.newBinary)
+	}
+	require.EqualValues(t, 5, r.getStatus().ClusterVersion)
+	r.waitForCommand("upgrade", "finalize")
+	require.EqualValues(t, 6, r.getStatus().ClusterVersion)
+	r.requireDiskFormat("6", r.Nodes()...)
+	load.stopAndVerify()
+
+	last := r.Nodes()[len(r.Nodes())-1]
+	require.NoError(t, last.Terminate(t.Context()))
+	last.InstallBinary(r.oldBinary)
+	startProcess(t, r.directory, last.Argv()...).waitForOutput(t, "disk format 6 is newer")
 }
 
 func (r *rollout) findNode(name string) *wire.NodeStatus {

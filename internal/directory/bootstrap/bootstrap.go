@@ -17,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/membership"
@@ -143,7 +144,7 @@ func (i *Initializer) prepareShards(sites, unreachable []*overlay.Site) {
 			shard.ProposedClusterId = clusterID
 		}
 		if !i.StartsUnfinalized {
-			i.Membership.RaiseClusterVersion(clusterID)
+			i.Membership.RaiseClusterVersion(clusterID, version.MaxCluster)
 		}
 		i.Membership.ProposeCluster(clusterID)
 		i.Directory.PrepareGroups(choice.Shards, func(err error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
@@ -255,7 +256,7 @@ func TestDocumentsFromBeforeTheFinalizationReachTheFeedWithoutBeingLoaded(t *tes
 	node := c.drawNode()
 	node.Do(func() {
 		membership := testbed.GetFabric(node).Membership()
-		membership.RaiseClusterVersion(membership.ClusterID())
+		membership.RaiseClusterVersion(membership.ClusterID(), version.MaxCluster)
 	})
 	c.RunFor(time.Second)
 	documentIDs, _ := c.listDocuments("team", 100)

@@ -12,7 +12,7 @@ import (
 const (
 	// FormatVersion is the stored format of a node whose cluster has version.MaxCluster.
 	FormatVersion = int(version.MaxCluster)
-	// InitialFormatVersion is that of any other node, whose disk the previous release must still open.
+	// InitialFormatVersion is that of a node that knows of no higher cluster version, whose disk release 0.3.0 must still open.
 	InitialFormatVersion = int(version.MinCluster)
 	// MinFormatVersion is the first released version. Every later one only adds tables and fields
 	// whose absence has the earlier meaning, so a store is upgraded without rewriting its data.

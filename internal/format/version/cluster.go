@@ -11,36 +11,44 @@ type Cluster uint32
 const (
 	// MinCluster is that of release 0.3.0. This build can run beside that release, which states no version.
 	MinCluster Cluster = 4
+	// Cluster5 is the newest version that release 0.4.0 supports.
+	Cluster5 Cluster = 5
+	// Cluster6 is the newest version that release 0.4.1 supports.
+	Cluster6 Cluster = 6
 	// MaxCluster is that of a new cluster, and of an upgraded one after `bivane upgrade finalize`.
-	MaxCluster Cluster = 5
+	MaxCluster = Cluster6
 )
 
-// Gate says whether a node may store and send what only MaxCluster defines. It opens once, and never closes.
-// The zero value is closed. It is safe for concurrent use.
+// Gate holds the cluster's version, which says what a node may store and send. The version never falls.
+// The zero value has MinCluster. It is safe for concurrent use.
 //
-// Release 0.3.0 ignores the unknown fields of a log entry. So only the node that proposes an entry may ask the
+// An older release ignores the unknown fields of a log entry. So only the node that proposes an entry may ask the
 // gate, and applying an entry must depend on that entry alone.
-type Gate struct{ isFinalized atomic.Bool }
+type Gate struct{ cluster atomic.Uint32 }
 
-// Finalize opens the gate.
-func (g *Gate) Finalize() { g.isFinalized.Store(true) }
+// Raise sets the version to target, unless it is higher already. Only one goroutine may call it.
+func (g *Gate) Raise(target Cluster) { g.cluster.Store(uint32(max(target, g.GetCluster()))) }
 
-// IsFinalized reports whether the cluster has MaxCluster, and so refuses every older node.
-func (g *Gate) IsFinalized() bool { return g.isFinalized.Load() }
+// Finalize raises the version to MaxCluster.
+func (g *Gate) Finalize() { g.Raise(MaxCluster) }
 
 // GetCluster returns the cluster's version, as far as the node knows it.
-func (g *Gate) GetCluster() Cluster {
-	if g.IsFinalized() {
-		return MaxCluster
+func (g *Gate) GetCluster() Cluster { return max(MinCluster, Cluster(g.cluster.Load())) }
+
+// IsAtLeast reports whether the cluster has the required version, and so refuses every node that lacks it.
+func (g *Gate) IsAtLeast(required Cluster) bool { return g.GetCluster() >= required }
+
+// IsFinalized reports whether the upgrade from release 0.3.0 is finalized, so that the cluster has at least Cluster5.
+func (g *Gate) IsFinalized() bool { return g.IsAtLeast(Cluster5) }
+
+// CheckVersion returns the refusal of a feature that needs the required version, or nil.
+func (g *Gate) CheckVersion(feature string, required Cluster) error {
+	if current := g.GetCluster(); current < required {
+		return fmt.Errorf("%s needs cluster version %d, and the cluster has %d: upgrade every node, and run `bivane upgrade finalize`",
+			feature, required, current)
 	}
-	return MinCluster
+	return nil
 }
 
-// CheckFeature returns the refusal of a feature that needs MaxCluster, or nil.
-func (g *Gate) CheckFeature(feature string) error {
-	if g.IsFinalized() {
-		return nil
-	}
-	return fmt.Errorf("%s needs cluster version %d, and the cluster has %d: upgrade every node, and run `bivane upgrade finalize`",
-		feature, MaxCluster, MinCluster)
-}
+// CheckFeature is CheckVersion for a feature that needs Cluster5.
+func (g *Gate) CheckFeature(feature string) error { return g.CheckVersion(feature, Cluster5) }

@@ -7,22 +7,24 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
-// runPreviousRelease restarts targets with a build that lacks the newest cluster version, and upgrades them at the heal.
-// It does not apply to a node whose disk format may have been raised, which that build would refuse to open.
+// runPreviousRelease restarts each target with the oldest build that opens its disk, and upgrades it at the heal.
+// It does not apply to a node whose disk may have the newest format.
 func (n *injector) runPreviousRelease(targets []*world.Node) func() {
 	if slices.ContainsFunc(targets, func(node *world.Node) bool { return !isAwaitingFinalization(node) }) {
 		return nil
 	}
-	installBuild := func(maxVersion version.Cluster) func(*world.Node) {
-		return func(node *world.Node) {
-			node.MaxClusterVersion = maxVersion
-			restartNode(node)
-		}
+	installBuild := func(node *world.Node, maxVersion version.Cluster) {
+		node.MaxClusterVersion = maxVersion
+		restartNode(node)
 	}
-	return onEachNode(installBuild(version.MinCluster), installBuild(version.MaxCluster))(n, targets)
+	return onEachNode(
+		func(node *world.Node) { installBuild(node, node.Environment().ClusterVersion.GetCluster()) },
+		func(node *world.Node) { installBuild(node, version.MaxCluster) },
+	)(n, targets)
 }
 
 // finalizeUpgrade skips the checks of the command, on which safety must not depend.
+// Every other node raises the version only by one, as an earlier release does.
 func (n *injector) finalizeUpgrade(targets []*world.Node) func() {
 	node := targets[0]
 	if !isAwaitingFinalization(node) {
@@ -30,12 +32,16 @@ func (n *injector) finalizeUpgrade(targets []*world.Node) func() {
 	}
 	node.Do(func() {
 		if membership := getFabric(node).Membership(); membership.ClusterID() != 0 {
-			membership.RaiseClusterVersion(membership.ClusterID())
+			target := version.MaxCluster
+			if node.Index%2 == 0 {
+				target = node.Environment().ClusterVersion.GetCluster() + 1
+			}
+			membership.RaiseClusterVersion(membership.ClusterID(), target)
 		}
 	})
 	return func() {}
 }
 
 func isAwaitingFinalization(node *world.Node) bool {
-	return node.IsRunning() && !node.Environment().ClusterVersion.IsFinalized()
+	return node.IsRunning() && !node.Environment().ClusterVersion.IsAtLeast(version.MaxCluster)
 }

@@ -33,7 +33,7 @@ func (s *script) finalizeAt(site string) (err error) {
 
 func (s *script) countFinalizedNodes() (count int) {
 	for _, node := range s.Nodes() {
-		if node.IsRunning() && node.Environment().ClusterVersion.IsFinalized() {
+		if node.IsRunning() && node.Environment().ClusterVersion.IsAtLeast(version.MaxCluster) {
 			count++
 		}
 	}
@@ -60,6 +60,27 @@ func TestFinalizationNeedsEveryReachableNodeToBeNew(t *testing.T) {
 	require.NoError(t, s.finalizeAt("A"))
 	require.Equal(t, len(s.Nodes()), s.countFinalizedNodes())
 	require.NoError(t, s.finalizeAt("B"), "the command is safe to repeat")
+}
+
+func TestClusterOfEachVersionIsFinalizedOnlyWithNewNodes(t *testing.T) {
+	s := newUnfinalizedScript(t)
+	s.installBuild("B", version.Cluster5)
+	s.healAndVerify()
+	node := s.getNode("A")
+	node.Do(func() {
+		membership := testbed.GetFabric(node).Membership()
+		membership.RaiseClusterVersion(membership.ClusterID(), version.Cluster5)
+	})
+	s.healAndVerify()
+	for _, other := range s.Nodes() {
+		require.Equal(t, version.Cluster5, other.Environment().ClusterVersion.GetCluster(), other.Self.Name)
+	}
+	require.ErrorContains(t, s.finalizeAt("A"), "upgrade "+s.getNode("B").Self.Name)
+
+	s.installBuild("B", version.MaxCluster)
+	s.healAndVerify()
+	require.NoError(t, s.finalizeAt("A"))
+	require.Equal(t, len(s.Nodes()), s.countFinalizedNodes())
 }
 
 func TestAbsentOldNodeIsRefusedAfterFinalization(t *testing.T) {
@@ -89,7 +110,7 @@ func TestFinalizationEndsTheConnectionsOfAnOldNode(t *testing.T) {
 	node := s.getNode("A")
 	node.Do(func() {
 		membership := testbed.GetFabric(node).Membership()
-		membership.RaiseClusterVersion(membership.ClusterID())
+		membership.RaiseClusterVersion(membership.ClusterID(), version.MaxCluster)
 	})
 	s.runFor(10 * time.Second)
 	require.Equal(t, len(s.Nodes())-1, s.countFinalizedNodes())

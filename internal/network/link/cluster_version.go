@@ -10,23 +10,24 @@ import (
 // it handles any message from a node that has opened its own. From then on it refuses the nodes that lack the version,
 // so those never receive a message that they would misread.
 
-// RaiseClusterVersion gives the cluster with clusterID the newest version that this node supports. It cannot be undone.
-func (m *Manager) RaiseClusterVersion(clusterID uint64) {
-	if maxVersion := m.env.GetMaxClusterVersion(); maxVersion > version.MinCluster {
-		m.state.MergeEntries(&wire.ClusterEntry{Key: signing.FormatVersionKey(clusterID), Version: uint64(maxVersion)})
+// RaiseClusterVersion gives the cluster with clusterID the target version, as far as this node supports it. It cannot be undone.
+func (m *Manager) RaiseClusterVersion(clusterID uint64, target version.Cluster) {
+	if target = min(target, m.env.GetMaxClusterVersion()); target > version.MinCluster {
+		m.state.MergeEntries(&wire.ClusterEntry{Key: signing.FormatVersionKey(clusterID), Version: uint64(target)})
 	}
 }
 
 // applyClusterVersion follows each change of the cluster state or of the cluster ID.
 func (m *Manager) applyClusterVersion() {
-	if m.env.ClusterVersion.IsFinalized() || m.env.GetMaxClusterVersion() < version.MaxCluster ||
-		m.state.GetEntry(signing.FormatVersionKey(m.clusterID)) == nil {
+	entry := m.state.GetEntry(signing.FormatVersionKey(m.clusterID))
+	target := version.Cluster(min(entry.GetVersion(), uint64(m.env.GetMaxClusterVersion())))
+	if m.env.ClusterVersion.IsAtLeast(target) {
 		return
 	}
 	// This precedes the commit of the turn, so no disk has the entry or its consequences in the older format.
 	if m.env.RaiseDiskFormat != nil {
-		m.env.RaiseDiskFormat()
+		m.env.RaiseDiskFormat(target)
 	}
-	m.env.ClusterVersion.Finalize()
+	m.env.ClusterVersion.Raise(target)
 	m.local.deferCallback(m.validator.recheckPeers)
 }

@@ -127,7 +127,7 @@ func (g *Guard) ConfirmsExclusion(entry *wire.ClusterEntry) bool {
 	case "domain/" + self.Site:
 		applies = string(entry.Value) != self.FailureDomain
 	case FormatVersionKey(g.getClusterID()):
-		applies = entry.Version > uint64(g.env.GetMaxClusterVersion()) && !g.env.ClusterVersion.IsFinalized()
+		applies = entry.Version > uint64(g.env.GetMaxClusterVersion())
 	}
 	// An older entry shows that the peer is out of date.
 	order := clusterstate.CompareEntries(entry, g.state.GetEntry(entry.Key))

@@ -17,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/directory/listing"
 	"github.com/bivane/fabric/internal/directory/naming"
 	"github.com/bivane/fabric/internal/document/duty"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -134,7 +135,7 @@ type Fabric struct {
 	isDiskLow     bool
 	isHalted      bool
 
-	hasSeenFinalization bool
+	seenClusterVersion version.Cluster
 }
 
 // wiring implements the Handler interfaces of the protocol packages without exporting their methods.
@@ -224,13 +225,13 @@ func (f *Fabric) updateLocalState() {
 	f.links.SetRecovering(f.engine.Statistics().RecoveringReplicas > 0)
 	f.overlay.SetFull(f.isFull())
 	f.overlay.SetDiskSpace(f.describeDiskSpace())
-	if !f.hasSeenFinalization && f.env.ClusterVersion.IsFinalized() {
-		f.hasSeenFinalization = true
+	if current := f.env.ClusterVersion.GetCluster(); current > max(f.seenClusterVersion, version.MinCluster) {
+		f.seenClusterVersion = current
 		f.env.Clock.Schedule(host.NextTurnDelay, f.handleFinalization)
 	}
 }
 
-// handleFinalization starts what needs the newest cluster version.
+// handleFinalization starts what has waited for a higher cluster version.
 func (f *Fabric) handleFinalization() {
 	f.duties.ReviewPolicies()
 	f.archive.ReviewClusterState()
