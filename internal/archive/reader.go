@@ -44,7 +44,7 @@ func (r *Reader) confirmHead(replica *replication.Replica, split *document.Split
 		page := confirmed.Page
 		head := &wire.HistoryHead{
 			Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner, HistoryId: page.HistoryId, Flags: page.Flags, TimeMs: split.TimeMs(), AtSeq: read.AtSeq,
-			Residency: page.Residency,
+			Residency: page.Residency, ChangedIndex: split.ChangedIndex(),
 		}
 		if read.GetAtSeq() > head.Seq {
 			failure := wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "at_seq is %d, and the last seq is %d", *read.AtSeq, head.Seq)

@@ -3,6 +3,7 @@ package document
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
@@ -39,7 +40,7 @@ func (s *Split) PrepareClose() bool { return s.observer == nil || s.observer.Pre
 
 // CanDeferDuties implements replication.DutyHolder.
 func (s *Split) CanDeferDuties() bool {
-	return (s.pipeline == nil || len(s.pipeline.batches) == 0) && (s.observer == nil || s.observer.CanDeferDuties())
+	return s.IsIdle() && (s.observer == nil || s.observer.CanDeferDuties())
 }
 
 // isUnfinishedRestore reports whether the document has no duty until the next part of its restore.
@@ -129,6 +130,27 @@ func (s *Split) CountBytesAfter(mark *wire.DutyMark) uint64 {
 // ChangedIndex returns the log index of the last change, or 0 if cluster version 4 made that.
 func (s *Split) ChangedIndex() uint64 { return s.state.ChangedIndex }
 
+// IsIdle reports whether the owner has applied every command that it has accepted.
+func (s *Split) IsIdle() bool { return s.pipeline == nil || len(s.pipeline.batches) == 0 }
+
+// DescribeDeletion returns the wire.Deletion for the owner's next proposal, or nil before the cluster version is finalized.
+func (s *Split) DescribeDeletion() *wire.Deletion {
+	if !s.env.ClusterVersion.IsFinalized() {
+		return nil
+	}
+	accepted := s.getPipeline()
+	deletion := &wire.Deletion{TimeMs: max(accepted.state.TimeMs, s.env.Clock.AgreedTime().UnixMilli()) + 1, HistoryId: getHistoryID(s.log)}
+	if s.IsRestoring() {
+		return deletion
+	}
+	deletion.ChangedIndex, deletion.Seq = s.state.ChangedIndex, accepted.state.Seq
+	if slices.ContainsFunc(accepted.batches, func(b *batch) bool { return IsChange(&b.command) }) {
+		_, appliedIndex := s.log.AppliedRange()
+		deletion.ChangedIndex = appliedIndex + 1 // No upload has reached that index.
+	}
+	return deletion
+}
+
 // TimeMs returns the Unix time of the last change, or 0 if cluster version 4 made that.
 func (s *Split) TimeMs() int64 { return s.state.TimeMs }
 
@@ -150,7 +172,7 @@ func (s *Split) SaveMarks() (isIdle bool) {
 	if s.needsMarkEntry() && !s.log.Configuration().Deleted && len(s.getPipeline().batches) == 0 {
 		s.pipeline.reserveBatch(editOverheadBytes)
 	}
-	return s.pipeline == nil || len(s.pipeline.batches) == 0
+	return s.IsIdle()
 }
 
 // advanceTime returns the time of the next change, or 0 before the cluster version is finalized.
@@ -169,13 +191,13 @@ func (p *pipeline) completeCommand(command *wire.DocumentCommand) {
 			command.DutyMarks, p.proposedMarks[duty] = append(command.DutyMarks, mark), mark
 		}
 	}
-	if isChange(command) && (len(command.Edits) == 0 || command.Snapshot != nil || command.Restore != nil) {
+	if IsChange(command) && (len(command.Edits) == 0 || command.Snapshot != nil || command.Restore != nil) {
 		command.TimeMs = p.advanceTime()
 	}
 }
 
-// isChange reports whether command alters what a backup of the document would have.
-func isChange(command *wire.DocumentCommand) bool {
+// IsChange reports whether command alters what a backup of the document would have.
+func IsChange(command *wire.DocumentCommand) bool {
 	return len(command.Edits) > 0 || command.Snapshot != nil || command.Restore != nil || command.Flags != 0 ||
 		command.ParkingChange != nil || command.ClientRetention != nil
 }
@@ -197,7 +219,7 @@ func (s *Split) recordChange(entry *wire.Entry, command *wire.DocumentCommand) {
 		}
 		state.LoggedBytes += command.PartBytes + command.LargeEdit.GetSizeBytes() // Its parts had no time, so they are not counted yet.
 	}
-	if state.LoggedBytes += uint64(len(entry.Data)); !isChange(command) {
+	if state.LoggedBytes += uint64(len(entry.Data)); !IsChange(command) {
 		return
 	}
 	s.createMarks()

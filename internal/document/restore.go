@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -27,6 +28,9 @@ func (s *Split) IsRestoring() bool { return s.checkRestored() != nil }
 
 // WasRestored reports whether a restore has written the document's first content.
 func (s *Split) WasRestored() bool { return s.state.Restore != nil }
+
+// WasCopied reports whether that restore was a client's copy of another document. Cluster version 5 does not record it.
+func (s *Split) WasCopied() bool { return s.state.Restore.GetIsCopy() }
 
 // HasStoredLastPart reports whether the checkpoint in values is from after the end of a restore.
 func HasStoredLastPart(values Values) bool {
@@ -82,7 +86,7 @@ func getNextPartIndex(state *wire.DocumentState) uint32 {
 }
 
 func copyWithoutPart(restore *wire.Restore) *wire.Restore {
-	return &wire.Restore{RestoreId: restore.RestoreId, RunId: restore.RunId, PartIndex: restore.PartIndex, PartCount: restore.PartCount}
+	return &wire.Restore{RestoreId: restore.RestoreId, RunId: restore.RunId, PartIndex: restore.PartIndex, PartCount: restore.PartCount, IsCopy: restore.IsCopy}
 }
 
 func hasStagedEdit(part *wire.DocumentPart) bool {
@@ -113,6 +117,7 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 		state.SnapshotBytes = uint64(len(snapshot.Data))
 	}
 	state.Restore = copyWithoutPart(request)
+	state.Restore.IsCopy = request.IsCopy && s.env.ClusterVersion.IsAtLeast(version.Cluster6)
 	command := s.pipeline.reserveBatch(maxBatchBytes + part.SizeVT())
 	command.Restore, command.Edits = state.Restore.CloneVT(), part.Edits
 	pipeline.addFlags(command, part.Flags)
@@ -129,7 +134,7 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 		command.ClientRetention = state.ClientRetention
 	}
 	if part.Snapshot != nil {
-		setSnapshot(command, part.Snapshot, partIndexes)
+		s.setSnapshot(command, part.Snapshot, partIndexes)
 	} else if hasStagedEdit(part) {
 		pipeline.getLastBatch().detachLargeEdit(partIndexes)
 	}

@@ -51,8 +51,7 @@ func (p *pipeline) isSuperseded(base *wire.SnapshotBase) bool {
 
 func (s *Split) acceptSnapshot(snapshot *wire.Snapshot, partIndexes []uint64, next *wire.DocumentState) {
 	command := s.pipeline.reserveBatch(min(len(snapshot.Data), partBytes) + editOverheadBytes)
-	setSnapshot(command, snapshot, partIndexes)
-	command.KeepsUnarchived = s.observer != nil && s.observer.KeepsUnarchived()
+	s.setSnapshot(command, snapshot, partIndexes)
 	s.pipeline.state = next
 	s.pipeline.index.recordSnapshot(command)
 	if next.ParkedBytes > 0 {

@@ -144,7 +144,7 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	if command.FenceCounts != nil {
 		s.state.FenceCounts = command.FenceCounts.CloneVT()
 	}
-	if isChange(command) || len(command.SnapshotPart) > 0 {
+	if IsChange(command) || len(command.SnapshotPart) > 0 {
 		s.recordChange(entry, command)
 	} else {
 		s.log.NoteControlEntry(entry.Index)

@@ -142,7 +142,8 @@ func (s *Split) finishStaging(current *staging) {
 }
 
 // setSnapshot adds snapshot to command, without its data if that is in the parts at partIndexes.
-func setSnapshot(command *wire.DocumentCommand, snapshot *wire.Snapshot, partIndexes []uint64) {
+func (s *Split) setSnapshot(command *wire.DocumentCommand, snapshot *wire.Snapshot, partIndexes []uint64) {
+	command.KeepsUnarchived = s.observer != nil && s.observer.KeepsUnarchived()
 	command.Snapshot = &wire.Snapshot{Seq: snapshot.Seq, Data: snapshot.Data, IsOpaque: snapshot.IsOpaque}
 	if len(partIndexes) > 0 {
 		command.Snapshot.Data = nil

@@ -199,7 +199,7 @@ type ObjectName struct {
 	Kind       ObjectKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=bivane.wire.v1.ObjectKind" json:"kind,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	HistoryId  uint64                 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// An inclusive range of log indexes. A tombstone has the index and seq of the last change if that was not yet archived.
+	// An inclusive range of log indexes. A tombstone has the index and seq of the last change, or 0 if those are unknown.
 	FirstIndex uint64 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	LastIndex  uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The time of the last change, or 0 if that is unknown.
@@ -211,7 +211,7 @@ type ObjectName struct {
 	EditTimeMs  int64  `protobuf:"varint,10,opt,name=edit_time_ms,json=editTimeMs,proto3" json:"edit_time_ms,omitempty"`
 	// Random, for OBJECT_KIND_VALUES.
 	UploadId uint64 `protobuf:"varint,11,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	// Set only in a node's queue of tombstones.
+	// Set only in a node's queue of tombstones, which release 0.4.0 wrote.
 	Residency     string `protobuf:"bytes,12,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -340,6 +340,10 @@ type ArchiveObject struct {
 	EarlierValues []*ObjectName `protobuf:"bytes,3,rep,name=earlier_values,json=earlierValues,proto3" json:"earlier_values,omitempty"`
 	OwnerSite     string        `protobuf:"bytes,4,opt,name=owner_site,json=ownerSite,proto3" json:"owner_site,omitempty"`
 	Residency     string        `protobuf:"bytes,5,opt,name=residency,proto3" json:"residency,omitempty"`
+	// The object's own key, which the archiver sets. Release 0.4.0 sets neither this field nor the next.
+	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// In a segment: the earlier histories whose objects are also those of this one.
+	Ancestors     []*Ancestor `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +411,20 @@ func (x *ArchiveObject) GetResidency() string {
 		return x.Residency
 	}
 	return ""
+}
+
+func (x *ArchiveObject) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ArchiveObject) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 // ArchiveCall asks an archiver to write or to read. With neither, it checks that the archiver can write. An ArchiveResult answers it.
@@ -647,14 +665,16 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"editTimeMs\x12\x1b\n" +
 	"\tupload_id\x18\v \x01(\x04R\buploadId\x12\x1c\n" +
-	"\tresidency\x18\f \x01(\tR\tresidency\"\xf2\x01\n" +
+	"\tresidency\x18\f \x01(\tR\tresidency\"\xbc\x02\n" +
 	"\rArchiveObject\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.bivane.wire.v1.EntryR\aentries\x120\n" +
 	"\x06values\x18\x02 \x03(\v2\x18.bivane.wire.v1.KeyValueR\x06values\x12A\n" +
 	"\x0eearlier_values\x18\x03 \x03(\v2\x1a.bivane.wire.v1.ObjectNameR\rearlierValues\x12\x1d\n" +
 	"\n" +
 	"owner_site\x18\x04 \x01(\tR\townerSite\x12\x1c\n" +
-	"\tresidency\x18\x05 \x01(\tR\tresidency\"\xa7\x02\n" +
+	"\tresidency\x18\x05 \x01(\tR\tresidency\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x126\n" +
+	"\tancestors\x18\a \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\"\xa7\x02\n" +
 	"\vArchiveCall\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +
@@ -705,9 +725,10 @@ var file_bivane_wire_v1_archive_proto_goTypes = []any{
 	(*Node)(nil),           // 8: bivane.wire.v1.Node
 	(*Entry)(nil),          // 9: bivane.wire.v1.Entry
 	(*KeyValue)(nil),       // 10: bivane.wire.v1.KeyValue
-	(*HistoryRead)(nil),    // 11: bivane.wire.v1.HistoryRead
-	(*HistoryHead)(nil),    // 12: bivane.wire.v1.HistoryHead
-	(*Response)(nil),       // 13: bivane.wire.v1.Response
+	(*Ancestor)(nil),       // 11: bivane.wire.v1.Ancestor
+	(*HistoryRead)(nil),    // 12: bivane.wire.v1.HistoryRead
+	(*HistoryHead)(nil),    // 13: bivane.wire.v1.HistoryHead
+	(*Response)(nil),       // 14: bivane.wire.v1.Response
 }
 var file_bivane_wire_v1_archive_proto_depIdxs = []int32{
 	8,  // 0: bivane.wire.v1.Archiver.node:type_name -> bivane.wire.v1.Node
@@ -716,17 +737,18 @@ var file_bivane_wire_v1_archive_proto_depIdxs = []int32{
 	9,  // 3: bivane.wire.v1.ArchiveObject.entries:type_name -> bivane.wire.v1.Entry
 	10, // 4: bivane.wire.v1.ArchiveObject.values:type_name -> bivane.wire.v1.KeyValue
 	3,  // 5: bivane.wire.v1.ArchiveObject.earlier_values:type_name -> bivane.wire.v1.ObjectName
-	3,  // 6: bivane.wire.v1.ArchiveCall.name:type_name -> bivane.wire.v1.ObjectName
-	4,  // 7: bivane.wire.v1.ArchiveCall.object:type_name -> bivane.wire.v1.ArchiveObject
-	6,  // 8: bivane.wire.v1.ArchiveCall.query:type_name -> bivane.wire.v1.HistoryQuery
-	11, // 9: bivane.wire.v1.HistoryQuery.read:type_name -> bivane.wire.v1.HistoryRead
-	12, // 10: bivane.wire.v1.HistoryQuery.head:type_name -> bivane.wire.v1.HistoryHead
-	13, // 11: bivane.wire.v1.ArchiveResult.response:type_name -> bivane.wire.v1.Response
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 6: bivane.wire.v1.ArchiveObject.ancestors:type_name -> bivane.wire.v1.Ancestor
+	3,  // 7: bivane.wire.v1.ArchiveCall.name:type_name -> bivane.wire.v1.ObjectName
+	4,  // 8: bivane.wire.v1.ArchiveCall.object:type_name -> bivane.wire.v1.ArchiveObject
+	6,  // 9: bivane.wire.v1.ArchiveCall.query:type_name -> bivane.wire.v1.HistoryQuery
+	12, // 10: bivane.wire.v1.HistoryQuery.read:type_name -> bivane.wire.v1.HistoryRead
+	13, // 11: bivane.wire.v1.HistoryQuery.head:type_name -> bivane.wire.v1.HistoryHead
+	14, // 12: bivane.wire.v1.ArchiveResult.response:type_name -> bivane.wire.v1.Response
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_archive_proto_init() }

@@ -280,7 +280,9 @@ type Configuration struct {
 	// Only a home shard has one, from cluster version 5.
 	ShardGuard *ShardGuard `protobuf:"bytes,400,opt,name=shard_guard,json=shardGuard,proto3" json:"shard_guard,omitempty"`
 	// If not empty, every member is on a node with this label. It never changes, and needs cluster version 5.
-	Residency     string `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
+	Residency string `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
+	// Set with deleted, unless the document was lost or a release before 0.4.1 has deleted it.
+	Deletion      *Deletion `protobuf:"bytes,600,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,84 @@ func (x *Configuration) GetResidency() string {
 	return ""
 }
 
+func (x *Configuration) GetDeletion() *Deletion {
+	if x != nil {
+		return x.Deletion
+	}
+	return nil
+}
+
+// Deletion names the last change of a deleted document, so that a restore can tell whether the archive has it.
+type Deletion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix time, which is later than that of the last change.
+	TimeMs    int64  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	HistoryId uint64 `protobuf:"fixed64,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The log index and the seq of the last change. Both are 0 for an unfinished restore.
+	ChangedIndex  uint64 `protobuf:"varint,3,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	Seq           uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Deletion) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Deletion) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Deletion) GetChangedIndex() uint64 {
+	if x != nil {
+		return x.ChangedIndex
+	}
+	return 0
+}
+
+func (x *Deletion) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 // ShardGuard marks a home shard that may recover without one voter. Its fields are empty unless only three voters know of a move.
 type ShardGuard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -462,7 +542,7 @@ type ShardGuard struct {
 
 func (x *ShardGuard) Reset() {
 	*x = ShardGuard{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +554,7 @@ func (x *ShardGuard) String() string {
 func (*ShardGuard) ProtoMessage() {}
 
 func (x *ShardGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[3]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +567,7 @@ func (x *ShardGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardGuard.ProtoReflect.Descriptor instead.
 func (*ShardGuard) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{3}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardGuard) GetPinnedIds() []uint64 {
@@ -524,7 +604,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +616,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[4]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +629,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{4}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Record) GetEpoch() uint64 {
@@ -592,7 +672,7 @@ type KeyedRecord struct {
 
 func (x *KeyedRecord) Reset() {
 	*x = KeyedRecord{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +684,7 @@ func (x *KeyedRecord) String() string {
 func (*KeyedRecord) ProtoMessage() {}
 
 func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +697,7 @@ func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRecord.ProtoReflect.Descriptor instead.
 func (*KeyedRecord) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyedRecord) GetKey() string {
@@ -674,7 +754,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +766,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +779,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lookup) GetSearchNeighbours() bool {
@@ -733,7 +813,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +825,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +838,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LookupResult) GetRecord() *Record {
@@ -808,7 +888,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +900,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_location_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_location_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +913,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_location_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Hint) GetRecord() *Record {
@@ -867,7 +947,7 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\x12,\n" +
-	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\xfa\x05\n" +
+	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\xb1\x06\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
@@ -893,7 +973,14 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\x17min_document_generation\x18\x13 \x01(\x04R\x15minDocumentGeneration\x12<\n" +
 	"\vshard_guard\x18\x90\x03 \x01(\v2\x1a.bivane.wire.v1.ShardGuardR\n" +
 	"shardGuard\x12\x1d\n" +
-	"\tresidency\x18\xf4\x03 \x01(\tR\tresidency\"s\n" +
+	"\tresidency\x18\xf4\x03 \x01(\tR\tresidency\x125\n" +
+	"\bdeletion\x18\xd8\x04 \x01(\v2\x18.bivane.wire.v1.DeletionR\bdeletion\"y\n" +
+	"\bDeletion\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\x06R\thistoryId\x12#\n" +
+	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\x12\x10\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\"s\n" +
 	"\n" +
 	"ShardGuard\x12\x1d\n" +
 	"\n" +
@@ -944,18 +1031,19 @@ func file_bivane_wire_v1_location_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_location_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_wire_v1_location_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_bivane_wire_v1_location_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_bivane_wire_v1_location_proto_goTypes = []any{
 	(Role)(0),             // 0: bivane.wire.v1.Role
 	(*Node)(nil),          // 1: bivane.wire.v1.Node
 	(*Member)(nil),        // 2: bivane.wire.v1.Member
 	(*Configuration)(nil), // 3: bivane.wire.v1.Configuration
-	(*ShardGuard)(nil),    // 4: bivane.wire.v1.ShardGuard
-	(*Record)(nil),        // 5: bivane.wire.v1.Record
-	(*KeyedRecord)(nil),   // 6: bivane.wire.v1.KeyedRecord
-	(*Lookup)(nil),        // 7: bivane.wire.v1.Lookup
-	(*LookupResult)(nil),  // 8: bivane.wire.v1.LookupResult
-	(*Hint)(nil),          // 9: bivane.wire.v1.Hint
+	(*Deletion)(nil),      // 4: bivane.wire.v1.Deletion
+	(*ShardGuard)(nil),    // 5: bivane.wire.v1.ShardGuard
+	(*Record)(nil),        // 6: bivane.wire.v1.Record
+	(*KeyedRecord)(nil),   // 7: bivane.wire.v1.KeyedRecord
+	(*Lookup)(nil),        // 8: bivane.wire.v1.Lookup
+	(*LookupResult)(nil),  // 9: bivane.wire.v1.LookupResult
+	(*Hint)(nil),          // 10: bivane.wire.v1.Hint
 }
 var file_bivane_wire_v1_location_proto_depIdxs = []int32{
 	1,  // 0: bivane.wire.v1.Member.node:type_name -> bivane.wire.v1.Node
@@ -963,20 +1051,21 @@ var file_bivane_wire_v1_location_proto_depIdxs = []int32{
 	2,  // 2: bivane.wire.v1.Configuration.members:type_name -> bivane.wire.v1.Member
 	1,  // 3: bivane.wire.v1.Configuration.former_owners:type_name -> bivane.wire.v1.Node
 	1,  // 4: bivane.wire.v1.Configuration.copy_holders:type_name -> bivane.wire.v1.Node
-	4,  // 5: bivane.wire.v1.Configuration.shard_guard:type_name -> bivane.wire.v1.ShardGuard
-	2,  // 6: bivane.wire.v1.ShardGuard.unaware:type_name -> bivane.wire.v1.Member
-	3,  // 7: bivane.wire.v1.Record.configuration:type_name -> bivane.wire.v1.Configuration
-	5,  // 8: bivane.wire.v1.KeyedRecord.record:type_name -> bivane.wire.v1.Record
-	5,  // 9: bivane.wire.v1.LookupResult.record:type_name -> bivane.wire.v1.Record
-	5,  // 10: bivane.wire.v1.LookupResult.shard_record:type_name -> bivane.wire.v1.Record
-	6,  // 11: bivane.wire.v1.LookupResult.adjacent_shards:type_name -> bivane.wire.v1.KeyedRecord
-	5,  // 12: bivane.wire.v1.LookupResult.unregistered:type_name -> bivane.wire.v1.Record
-	5,  // 13: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 5: bivane.wire.v1.Configuration.shard_guard:type_name -> bivane.wire.v1.ShardGuard
+	4,  // 6: bivane.wire.v1.Configuration.deletion:type_name -> bivane.wire.v1.Deletion
+	2,  // 7: bivane.wire.v1.ShardGuard.unaware:type_name -> bivane.wire.v1.Member
+	3,  // 8: bivane.wire.v1.Record.configuration:type_name -> bivane.wire.v1.Configuration
+	6,  // 9: bivane.wire.v1.KeyedRecord.record:type_name -> bivane.wire.v1.Record
+	6,  // 10: bivane.wire.v1.LookupResult.record:type_name -> bivane.wire.v1.Record
+	6,  // 11: bivane.wire.v1.LookupResult.shard_record:type_name -> bivane.wire.v1.Record
+	7,  // 12: bivane.wire.v1.LookupResult.adjacent_shards:type_name -> bivane.wire.v1.KeyedRecord
+	6,  // 13: bivane.wire.v1.LookupResult.unregistered:type_name -> bivane.wire.v1.Record
+	6,  // 14: bivane.wire.v1.Hint.record:type_name -> bivane.wire.v1.Record
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_location_proto_init() }
@@ -990,7 +1079,7 @@ func file_bivane_wire_v1_location_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_location_proto_rawDesc), len(file_bivane_wire_v1_location_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1674,9 +1674,11 @@ type HistoryHead struct {
 	// The requested version, unless only the archive can tell it from its time.
 	AtSeq *uint64 `protobuf:"varint,7,opt,name=at_seq,json=atSeq,proto3,oneof" json:"at_seq,omitempty"`
 	// An ordinary read gives the version.
-	IsInLog       bool        `protobuf:"varint,8,opt,name=is_in_log,json=isInLog,proto3" json:"is_in_log,omitempty"`
-	Ancestors     []*Ancestor `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	Residency     string      `protobuf:"bytes,10,opt,name=residency,proto3" json:"residency,omitempty"`
+	IsInLog   bool        `protobuf:"varint,8,opt,name=is_in_log,json=isInLog,proto3" json:"is_in_log,omitempty"`
+	Ancestors []*Ancestor `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Residency string      `protobuf:"bytes,10,opt,name=residency,proto3" json:"residency,omitempty"`
+	// The log index of the last change. Release 0.4.0 omits it.
+	ChangedIndex  uint64 `protobuf:"varint,11,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1779,6 +1781,13 @@ func (x *HistoryHead) GetResidency() string {
 		return x.Residency
 	}
 	return ""
+}
+
+func (x *HistoryHead) GetChangedIndex() uint64 {
+	if x != nil {
+		return x.ChangedIndex
+	}
+	return 0
 }
 
 // Version is an edit after which editing paused, and the sorted subjects of the edits since the previous version.
@@ -2524,7 +2533,9 @@ type ShardCommand struct {
 	// is not aborted, or only summaries, each of which is to be stored and has the position of the one that it replaces, or 0.
 	IsResolved bool `protobuf:"varint,420,opt,name=is_resolved,json=isResolved,proto3" json:"is_resolved,omitempty"`
 	// From cluster version 5 on. It replaces the registration of an earlier stop of its node.
-	Stop          *StopRegistration `protobuf:"bytes,200,opt,name=stop,proto3" json:"stop,omitempty"`
+	Stop *StopRegistration `protobuf:"bytes,200,opt,name=stop,proto3" json:"stop,omitempty"`
+	// Set by the owner, from cluster version 6 on. It replaces the mark with its name.
+	DeletionMark  *DeletionMark `protobuf:"bytes,600,opt,name=deletion_mark,json=deletionMark,proto3" json:"deletion_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2636,6 +2647,75 @@ func (x *ShardCommand) GetStop() *StopRegistration {
 	return nil
 }
 
+func (x *ShardCommand) GetDeletionMark() *DeletionMark {
+	if x != nil {
+		return x.DeletionMark
+	}
+	return nil
+}
+
+// DeletionMark says that the feed or an archive has the deletions that a home shard has registered up to a position.
+type DeletionMark struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ArchiveId uint64                 `protobuf:"fixed64,2,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	// A Summary.position.
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletionMark) Reset() {
+	*x = DeletionMark{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionMark) ProtoMessage() {}
+
+func (x *DeletionMark) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionMark.ProtoReflect.Descriptor instead.
+func (*DeletionMark) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *DeletionMark) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeletionMark) GetArchiveId() uint64 {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return 0
+}
+
+func (x *DeletionMark) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // StopRegistration names the one boot that may use a clean stop.
 type StopRegistration struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2649,7 +2729,7 @@ type StopRegistration struct {
 
 func (x *StopRegistration) Reset() {
 	*x = StopRegistration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2741,7 @@ func (x *StopRegistration) String() string {
 func (*StopRegistration) ProtoMessage() {}
 
 func (x *StopRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2754,7 @@ func (x *StopRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRegistration.ProtoReflect.Descriptor instead.
 func (*StopRegistration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StopRegistration) GetNodeName() string {
@@ -2709,7 +2789,7 @@ type VerifiedShardCommand struct {
 
 func (x *VerifiedShardCommand) Reset() {
 	*x = VerifiedShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2801,7 @@ func (x *VerifiedShardCommand) String() string {
 func (*VerifiedShardCommand) ProtoMessage() {}
 
 func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2814,7 @@ func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VerifiedShardCommand) GetUpdates() []*VerifiedShardCommand_Update {
@@ -2761,7 +2841,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2853,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2866,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -2808,7 +2888,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2900,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2913,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -2859,7 +2939,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2951,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2964,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -2939,7 +3019,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3031,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3044,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -2987,7 +3067,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3079,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3092,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -3053,7 +3133,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3145,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3158,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -3118,7 +3198,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3210,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3223,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -3216,7 +3296,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3308,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3321,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -3312,7 +3392,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3404,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3417,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -3465,7 +3545,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3557,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3570,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Response) GetError() *Error {
@@ -3779,7 +3859,7 @@ type ReadRange struct {
 
 func (x *ReadRange) Reset() {
 	*x = ReadRange{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3871,7 @@ func (x *ReadRange) String() string {
 func (*ReadRange) ProtoMessage() {}
 
 func (x *ReadRange) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3884,7 @@ func (x *ReadRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRange.ProtoReflect.Descriptor instead.
 func (*ReadRange) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadRange) GetSnapshotIndex() uint64 {
@@ -3841,7 +3921,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3933,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3946,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Timing) GetRoute() []string {
@@ -3899,7 +3979,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +3991,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4004,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -3985,7 +4065,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4077,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4090,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -4066,7 +4146,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4078,7 +4158,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4091,7 +4171,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -4140,7 +4220,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4232,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4245,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -4278,7 +4358,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4370,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4383,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -4377,7 +4457,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4389,7 +4469,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4402,7 +4482,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -4507,7 +4587,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4599,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4612,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -4611,7 +4691,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4703,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4716,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{46}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -4692,7 +4772,7 @@ type VerifiedShardCommand_Update struct {
 
 func (x *VerifiedShardCommand_Update) Reset() {
 	*x = VerifiedShardCommand_Update{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4704,7 +4784,7 @@ func (x *VerifiedShardCommand_Update) String() string {
 func (*VerifiedShardCommand_Update) ProtoMessage() {}
 
 func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4717,7 +4797,7 @@ func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand_Update.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand_Update) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26, 0}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *VerifiedShardCommand_Update) GetKey() string {
@@ -4874,7 +4954,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0elists_versions\x18\x05 \x01(\bR\rlistsVersions\x12\x16\n" +
 	"\x06before\x18\x06 \x01(\x04R\x06beforeB\t\n" +
 	"\a_at_seqB\b\n" +
-	"\x06_limit\"\xb2\x02\n" +
+	"\x06_limit\"\xd7\x02\n" +
 	"\vHistoryHead\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4887,7 +4967,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tis_in_log\x18\b \x01(\bR\aisInLog\x126\n" +
 	"\tancestors\x18\t \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\x12\x1c\n" +
 	"\tresidency\x18\n" +
-	" \x01(\tR\tresidencyB\t\n" +
+	" \x01(\tR\tresidency\x12#\n" +
+	"\rchanged_index\x18\v \x01(\x04R\fchangedIndexB\t\n" +
 	"\a_at_seq\"P\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x17\n" +
@@ -4937,7 +5018,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\bRelocate\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x126\n" +
-	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xf6\x03\n" +
+	"\vdestination\x18\x02 \x01(\v2\x14.bivane.wire.v1.NodeR\vdestination\"\xba\x04\n" +
 	"\fShardCommand\x123\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x06create\x121\n" +
 	"\x05abort\x18\x02 \x01(\v2\x1b.bivane.wire.v1.KeyedRecordR\x05abort\x125\n" +
@@ -4951,7 +5032,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"isVerified\x12 \n" +
 	"\vis_resolved\x18\xa4\x03 \x01(\bR\n" +
 	"isResolved\x125\n" +
-	"\x04stop\x18\xc8\x01 \x01(\v2 .bivane.wire.v1.StopRegistrationR\x04stop\"|\n" +
+	"\x04stop\x18\xc8\x01 \x01(\v2 .bivane.wire.v1.StopRegistrationR\x04stop\x12B\n" +
+	"\rdeletion_mark\x18\xd8\x04 \x01(\v2\x1c.bivane.wire.v1.DeletionMarkR\fdeletionMark\"]\n" +
+	"\fDeletionMark\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x02 \x01(\x06R\tarchiveId\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"|\n" +
 	"\x10StopRegistration\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x1f\n" +
 	"\vstart_count\x18\x02 \x01(\x04R\n" +
@@ -5214,7 +5301,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(DocumentFlag)(0),                   // 0: bivane.wire.v1.DocumentFlag
 	(ErrorCode)(0),                      // 1: bivane.wire.v1.ErrorCode
@@ -5244,38 +5331,39 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*Move)(nil),                        // 25: bivane.wire.v1.Move
 	(*Relocate)(nil),                    // 26: bivane.wire.v1.Relocate
 	(*ShardCommand)(nil),                // 27: bivane.wire.v1.ShardCommand
-	(*StopRegistration)(nil),            // 28: bivane.wire.v1.StopRegistration
-	(*VerifiedShardCommand)(nil),        // 29: bivane.wire.v1.VerifiedShardCommand
-	(*ShardRead)(nil),                   // 30: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),              // 31: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil),          // 32: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),                   // 33: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),                // 34: bivane.wire.v1.ShardListing
-	(*Backup)(nil),                      // 35: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),               // 36: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),                // 37: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),                     // 38: bivane.wire.v1.Restore
-	(*Response)(nil),                    // 39: bivane.wire.v1.Response
-	(*ReadRange)(nil),                   // 40: bivane.wire.v1.ReadRange
-	(*Timing)(nil),                      // 41: bivane.wire.v1.Timing
-	(*Ack)(nil),                         // 42: bivane.wire.v1.Ack
-	(*Edit)(nil),                        // 43: bivane.wire.v1.Edit
-	(*Ancestor)(nil),                    // 44: bivane.wire.v1.Ancestor
-	(*Page)(nil),                        // 45: bivane.wire.v1.Page
-	(*Location)(nil),                    // 46: bivane.wire.v1.Location
-	(*Error)(nil),                       // 47: bivane.wire.v1.Error
-	(*Interest)(nil),                    // 48: bivane.wire.v1.Interest
-	(*Delivery)(nil),                    // 49: bivane.wire.v1.Delivery
-	(*VerifiedShardCommand_Update)(nil), // 50: bivane.wire.v1.VerifiedShardCommand.Update
-	(*PublishSummaries)(nil),            // 51: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),                   // 52: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),               // 53: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),                 // 54: bivane.wire.v1.ReadChanges
-	(*Node)(nil),                        // 55: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),                 // 56: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),                      // 57: bivane.wire.v1.Record
-	(*Summary)(nil),                     // 58: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),                 // 59: bivane.wire.v1.SummaryPage
+	(*DeletionMark)(nil),                // 28: bivane.wire.v1.DeletionMark
+	(*StopRegistration)(nil),            // 29: bivane.wire.v1.StopRegistration
+	(*VerifiedShardCommand)(nil),        // 30: bivane.wire.v1.VerifiedShardCommand
+	(*ShardRead)(nil),                   // 31: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),              // 32: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil),          // 33: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),                   // 34: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),                // 35: bivane.wire.v1.ShardListing
+	(*Backup)(nil),                      // 36: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),               // 37: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),                // 38: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),                     // 39: bivane.wire.v1.Restore
+	(*Response)(nil),                    // 40: bivane.wire.v1.Response
+	(*ReadRange)(nil),                   // 41: bivane.wire.v1.ReadRange
+	(*Timing)(nil),                      // 42: bivane.wire.v1.Timing
+	(*Ack)(nil),                         // 43: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 44: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 45: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 46: bivane.wire.v1.Page
+	(*Location)(nil),                    // 47: bivane.wire.v1.Location
+	(*Error)(nil),                       // 48: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 49: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 50: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 51: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 52: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 53: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 54: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 55: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 56: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 57: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 58: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 59: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 60: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	4,  // 0: bivane.wire.v1.Request.residency:type_name -> bivane.wire.v1.Residency
@@ -5287,75 +5375,76 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	24, // 6: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
 	25, // 7: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
 	27, // 8: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	30, // 9: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	31, // 10: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	33, // 11: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	38, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	31, // 9: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	32, // 10: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	34, // 11: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	39, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
 	26, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	51, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	52, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	53, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	54, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	52, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	53, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	54, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	55, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
 	13, // 18: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
-	40, // 19: bivane.wire.v1.Request.read_range:type_name -> bivane.wire.v1.ReadRange
+	41, // 19: bivane.wire.v1.Request.read_range:type_name -> bivane.wire.v1.ReadRange
 	5,  // 20: bivane.wire.v1.Request.revoke:type_name -> bivane.wire.v1.Revoke
 	3,  // 21: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
 	11, // 22: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
 	10, // 23: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
 	8,  // 24: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
 	20, // 25: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	48, // 26: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	49, // 26: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
 	16, // 27: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	35, // 28: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	44, // 29: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
-	45, // 30: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	36, // 28: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	45, // 29: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
+	46, // 30: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
 	17, // 31: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	47, // 32: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	48, // 32: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
 	21, // 33: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
 	20, // 34: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	55, // 35: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	56, // 36: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	56, // 37: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	56, // 38: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	57, // 39: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	58, // 40: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
-	28, // 41: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
-	50, // 42: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
-	32, // 43: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	56, // 44: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	36, // 45: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	19, // 46: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	43, // 47: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	9,  // 48: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	37, // 49: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	47, // 50: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	57, // 51: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	42, // 52: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	45, // 53: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	46, // 54: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	57, // 55: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	17, // 56: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	34, // 57: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	36, // 58: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	35, // 59: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	9,  // 60: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	59, // 61: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
-	14, // 62: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
-	15, // 63: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
-	41, // 64: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
-	19, // 65: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	43, // 66: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	57, // 67: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 68: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 69: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 70: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	45, // 71: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	47, // 72: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	56, // 35: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	57, // 36: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	57, // 37: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	57, // 38: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	58, // 39: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	59, // 40: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	29, // 41: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
+	28, // 42: bivane.wire.v1.ShardCommand.deletion_mark:type_name -> bivane.wire.v1.DeletionMark
+	51, // 43: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	33, // 44: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	57, // 45: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	37, // 46: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	19, // 47: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	44, // 48: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	9,  // 49: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	38, // 50: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	48, // 51: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	58, // 52: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	43, // 53: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	46, // 54: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	47, // 55: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	58, // 56: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	17, // 57: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	35, // 58: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	37, // 59: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	36, // 60: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	9,  // 61: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	60, // 62: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	14, // 63: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
+	15, // 64: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
+	42, // 65: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
+	19, // 66: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	44, // 67: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	58, // 68: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	1,  // 69: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	2,  // 70: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	2,  // 71: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	46, // 72: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	48, // 73: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -5392,17 +5481,17 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[9].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[10].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[11].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[32].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[33].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[42].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[45].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[34].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[43].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -202,7 +202,7 @@ func (w wiring) deleteDocument(replica *replication.Replica, requestID uint64, r
 		return
 	}
 	replica.ProposeConfiguration(func(next *wire.Configuration) {
-		next.Deleted, next.RequestId = true, requestID
+		next.Deleted, next.RequestId, next.Deletion = true, requestID, replica.StateMachine().(*document.Split).DescribeDeletion()
 		next.Lineage = w.directory.ExtendLineage(replica.Key(), next)
 	}, func(isApplied bool) {
 		if isApplied {

@@ -145,7 +145,7 @@ func hasMemberNodes(record *wire.Record) bool {
 
 func isAllowed(request *wire.Request) bool {
 	switch request.GetOperation().(type) {
-	case *wire.Request_ShardList, *wire.Request_Restore, *wire.Request_Delete, *wire.Request_Read:
+	case *wire.Request_ShardList, *wire.Request_Restore, *wire.Request_Delete, *wire.Request_Read, *wire.Request_HistoryRead:
 		return request.GetRead().GetSubscribe() == nil
 	default:
 		return false
