@@ -24,8 +24,10 @@ const (
 	minCheckpointBytes, checkpointRatio = 64 << 10, 8
 	// maxUnindexedEditCount is the distance from the checkpoint at which an owner starts an index although no edit needs one.
 	maxUnindexedEditCount = minCheckpointBytes / editOverheadBytes
-	// maxPendingRunCount bounds the index. Beyond it, an edit that only inserts needs its base too.
+	// maxPendingRunCount bounds the index. An edit that only inserts needs its base too if it would exceed that.
 	maxPendingRunCount = 1 << 16
+	// An edit with more than maxUnindexedEntryCount entries starts an index, so that the edits before one stay within maxPendingRunCount.
+	maxUnindexedEntryCount = maxPendingRunCount / maxUnindexedEditCount
 	// A turn takes up to indexStepCount steps, each of which reads one scan of the log or indexStepBytes of parts.
 	indexStepCount, indexStepBytes = 4, 256 << 10
 	// stepInterval leaves the event loop to other documents between two turns of a long task.
@@ -115,23 +117,28 @@ func (p *pipeline) checkBase(data []byte, arrival arrivedAppend) (*yjs.Footprint
 		p.hasOtherData = true // checkEdit and the gateways refuse what a flagged document cannot take.
 		return nil, nil
 	}
-	isIndexDue := footprint.HasInsertions() && (isLargeEdit(data) || p.state.Seq >= p.split.state.YjsCheckpointSeq+maxUnindexedEditCount)
+	isIndexDue := footprint.HasInsertions() && (isLargeEdit(data) || footprint.CountEntries() > maxUnindexedEntryCount ||
+		p.state.Seq >= p.split.state.YjsCheckpointSeq+maxUnindexedEditCount)
 	if p.index == nil && !footprint.IsReplacement() && !isIndexDue {
 		return nil, nil
 	}
 	x := p.split.getIndex()
-	if !footprint.IsReplacement() && x.frontier.CountPendingRuns() < maxPendingRunCount {
+	// Nothing says that a document without a flag and without an applied element is a Yjs document.
+	isExempt := func() bool {
+		return !isFlagged && (x.hasOtherData || x.isSettled() && len(x.frontier.StateVector()) == 0)
+	}
+	if isExempt() || !footprint.IsReplacement() && x.frontier.CountPendingRuns()+footprint.CountEntries() <= maxPendingRunCount {
 		if x.seq < p.state.Seq {
 			x.timer.RunWithin(stepInterval)
 		}
 		return footprint, nil
 	}
-	switch hasBase, isKnown := x.decide(footprint, (*yjs.Frontier).HasBase); {
-	case hasBase, !isFlagged && x.hasOtherData:
+	switch passes, isKnown := x.decide(footprint, allowsPendingRuns); {
+	case passes, isExempt():
 		return footprint, nil
 	case !isKnown:
 		return nil, errIndexBehind
-	case x.frontier.IsFirstState(footprint), !isFlagged && len(x.frontier.StateVector()) == 0:
+	case x.frontier.IsFirstState(footprint):
 		return footprint, nil
 	case footprint.IsReplacement():
 		return nil, wire.NewError(wire.ErrorCode_ERROR_CODE_MISSING_YJS_DEPENDENCY,
@@ -139,9 +146,15 @@ func (p *pipeline) checkBase(data []byte, arrival arrivedAppend) (*yjs.Footprint
 				"send the earlier updates first, or merge them with it", p.state.Seq)
 	default:
 		return nil, wire.NewError(wire.ErrorCode_ERROR_CODE_MISSING_YJS_DEPENDENCY,
-			"the edit depends on Yjs content that the document lacks at seq %d, and so do %d stored runs of insertions; "+
-				"send the earlier updates first", p.state.Seq, x.frontier.CountPendingRuns())
+			"the edit depends on Yjs content that the document lacks at seq %d, and with the %d stored runs of such insertions "+
+				"it would exceed the limit of %d; send the earlier updates first", p.state.Seq, x.frontier.CountPendingRuns(), maxPendingRunCount)
 	}
+}
+
+// allowsPendingRuns reports whether the edit of footprint has its base, or only inserts and stays within maxPendingRunCount.
+func allowsPendingRuns(frontier *yjs.Frontier, footprint *yjs.Footprint) bool {
+	addedCount := frontier.CountAddedPendingRuns(footprint)
+	return addedCount == 0 || !footprint.IsReplacement() && frontier.CountPendingRuns()+addedCount <= maxPendingRunCount
 }
 
 // decide reads as much as one turn allows, until check passes or the index is current. It orders no edit.

@@ -153,6 +153,28 @@ func TestPendingInsertionsAreBounded(t *testing.T) {
 	f.requireAppend(codeOK, encodeInsertion(1, 0, "xx"), encodeInsertion(2, 1, "b"))
 }
 
+func TestOneEditCannotExceedTheLimitOfPendingInsertions(t *testing.T) {
+	const maxRunCount = 1 << 16
+	f := newFixture(t)
+	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"))
+	f.requireAppend(codeMissingDependency, yjstest.EncodeClients(100, maxRunCount+1, 1, 5))
+	f.requireAppend(codeOK, yjstest.EncodeClients(100, maxRunCount/2, 1, 5))
+	f.requireAppend(codeMissingDependency, yjstest.EncodeClients(100_000, maxRunCount/2+1, 1, 5))
+	f.requireAppend(codeOK, yjstest.EncodeClients(100_000, maxRunCount+1, 1, 0))
+}
+
+func TestDocumentThatWasStoredBeyondTheLimitOfPendingInsertionsIsServed(t *testing.T) {
+	const clientCount, keystrokeCount = 100_000, 2000
+	f := newUnfinalizedFixture(t)
+	stored := append([][]byte{yjstest.EncodeClients(100, clientCount, 1, keystrokeCount)}, listKeystrokes(1, 0, keystrokeCount)...)
+	f.requireAppend(codeOK, stored...)
+	f.Env.ClusterVersion.Finalize()
+	f.requireAppend(codeMissingDependency, encodeReplacement(100, 1, "y"))
+	f.ReplaceOwner(0)
+	f.requireAppend(codeOK, encodeReplacement(1, keystrokeCount, "y"), encodeReplacement(100, 1, "y"))
+	require.Equal(t, stored, f.listData(0)[:len(stored)])
+}
+
 func TestReplacementThatAnEarlierReleaseStoredWithoutItsBaseIsNotServedInPart(t *testing.T) {
 	f := newUnfinalizedFixture(t)
 	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"), encodeReplacement(1, 2, "c"))

@@ -11,7 +11,7 @@ const (
 func (d *Document) ArchiveData(key string, data []byte) {
 	const isRootType = 1
 	clock := uint64(0)
-	if inserted := d.getClient(archiveClient).inserted; len(inserted) > 0 && inserted[0].start == 0 {
+	if inserted := d.getClient(archiveClient).inserted.getSet(); len(inserted) > 0 && inserted[0].start == 0 {
 		clock = inserted[0].end
 	}
 	entry := item{

@@ -79,7 +79,7 @@ func (d *Document) EncodeDifference(vector StateVector) []byte {
 // keep their origins because an offline client may have inserted next to them.
 func (d *Document) joinBlocks(joiner *itemJoiner, clock uint64, orphans *orphanFinder) {
 	state := d.clients[joiner.client]
-	discarded := state.deleted
+	discarded := state.deleted.getSet()
 	if d.KeepsDeleted {
 		discarded = nil
 	}
@@ -110,7 +110,7 @@ func (d *Document) joinBlocks(joiner *itemJoiner, clock uint64, orphans *orphanF
 		}
 	}
 	joiner.flushItem()
-	state.deleted = state.deleted.addSet(tombstones)
+	state.deleted.addSet(tombstones)
 }
 
 // itemJoiner encodes one client's ascending items and joins each run into one struct.
@@ -192,12 +192,7 @@ func (d *Document) IsChangedBy(update *Update) bool {
 // HasContentDiscardedBy reports whether update has only a tombstone for an element whose content the document has.
 func (d *Document) HasContentDiscardedBy(update *Update) bool {
 	for _, insertion := range update.insertions {
-		var tombstones rangeSet
-		for _, next := range insertion.blocks {
-			if next.getKind().isTombstone() {
-				tombstones = tombstones.appendRange(next.clockRange)
-			}
-		}
+		tombstones := insertion.listTombstones()
 		for _, stored := range d.getClient(insertion.client).blocks {
 			if !stored.getKind().isTombstone() && tombstones.overlapsRange(stored.clockRange) {
 				return true
@@ -211,7 +206,7 @@ func (d *Document) HasContentDiscardedBy(update *Update) bool {
 // the deletions that Yjs derives, once the whole document has been encoded.
 func (d *Document) DeletesContentOf(update *Update) bool {
 	return slices.ContainsFunc(update.insertions, func(insertion clientBlocks) bool {
-		deleted := d.getClient(insertion.client).deleted
+		deleted := d.getClient(insertion.client).deleted.getSet()
 		return slices.ContainsFunc(insertion.blocks, func(next block) bool {
 			return !next.getKind().isTombstone() && deleted.overlapsRange(next.clockRange)
 		})
@@ -224,9 +219,9 @@ func MergeValidUpdates(updates [][]byte) []byte {
 	if len(updates) == 1 {
 		return updates[0]
 	}
-	merged := Document{KeepsDeleted: true}
+	var merger updateMerger
 	for _, data := range updates {
-		merged.Apply(ParseValidUpdate(data))
+		merger.addUpdate(ParseValidUpdate(data))
 	}
-	return merged.EncodeDifference(nil)
+	return merger.encodeMerge()
 }

@@ -10,16 +10,26 @@ import (
 // HasConflict reports whether the document has other content than update under one of its IDs, as when two
 // Y.Docs have used one client ID. Yjs would keep the first content, and attach the rest of update to it.
 func (d *Document) HasConflict(update *Update) bool {
-	deletions := make(map[uint64]rangeSet, len(update.deletions))
-	for _, deletion := range update.deletions {
-		deletions[deletion.client] = deletion.ranges
-	}
+	deletions := update.getDeletionsByClient()
 	for _, insertion := range update.insertions {
 		if state := d.clients[insertion.client]; state != nil && state.hasConflict(insertion, deletions[insertion.client]) {
 			return true
 		}
 	}
 	return false
+}
+
+// IsMisrepresentedBy reports whether a reader of snapshot alone would get other content under an ID of the document than a
+// reader of both: snapshot has a conflict, or only a tombstone for an element that neither of them deletes.
+func (d *Document) IsMisrepresentedBy(snapshot *Update) bool {
+	unlisted, deletions := &Update{}, snapshot.getDeletionsByClient()
+	for _, insertion := range snapshot.insertions {
+		tombstones := insertion.listTombstones().subtractSet(deletions[insertion.client])
+		if stored := tombstones.subtractSet(d.getClient(insertion.client).inserted.subtractFromSet(tombstones)); len(stored) > 0 {
+			unlisted.deletions = append(unlisted.deletions, clientRanges{insertion.client, stored})
+		}
+	}
+	return d.HasConflict(snapshot) || d.IsChangedBy(unlisted)
 }
 
 // hasConflict takes the ranges that the update of insertion deletes.
@@ -43,9 +53,12 @@ func (s *clientState) hasConflict(insertion clientBlocks, deleted rangeSet) bool
 		if added.source.clockRange != addedBlock.clockRange {
 			added = newBlockSlicer(insertion.client, addedBlock)
 		}
-		first, second := stored.sliceItem(common), added.sliceItem(common)
-		if !isSameItem(&first, &second, s.deleted.overlapsRange(common) || deleted.overlapsRange(common)) {
-			return true
+		for outer, isDeleted := range s.deleted.getSet().partitionRange(common) {
+			for part, isDeletedByUpdate := range deleted.partitionRange(outer) {
+				if first, second := stored.sliceItem(part), added.sliceItem(part); !isSameItem(&first, &second, isDeleted || isDeletedByUpdate) {
+					return true
+				}
+			}
 		}
 	}
 	return false

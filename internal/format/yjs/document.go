@@ -44,9 +44,9 @@ type clientState struct {
 	blocks     []block
 	isUnsorted bool
 	// inserted is exactly the clocks of blocks.
-	inserted rangeSet
+	inserted rangeBuffer
 	// deleted may name elements that have not arrived yet.
-	deleted rangeSet
+	deleted rangeBuffer
 	// integrated caches a clock below which Yjs keeps no element pending.
 	integrated uint64
 }
@@ -77,14 +77,14 @@ func (d *Document) Subtract(update *Update) *Update {
 	var deletions []clientRanges
 	isReduced := false
 	for _, insertion := range update.insertions {
-		blocks, overlaps := subtractBlocks(insertion, d.getClient(insertion.client).inserted)
+		blocks, overlaps := d.getClient(insertion.client).inserted.subtractFromBlocks(insertion)
 		isReduced = isReduced || overlaps
 		if len(blocks) > 0 {
 			insertions = append(insertions, clientBlocks{insertion.client, blocks})
 		}
 	}
 	for _, deletion := range update.deletions {
-		ranges := deletion.ranges.subtractSet(d.getClient(deletion.client).deleted)
+		ranges := d.getClient(deletion.client).deleted.subtractFromSet(deletion.ranges)
 		isReduced = isReduced || !slices.Equal(ranges, deletion.ranges)
 		if len(ranges) > 0 {
 			deletions = append(deletions, clientRanges{deletion.client, ranges})
@@ -171,12 +171,12 @@ func (d *Document) Apply(update *Update) *Update {
 			}
 			state.blocks = append(state.blocks, insertion.blocks...)
 		}
-		state.inserted = state.inserted.addSet(inserted)
+		state.inserted.addSet(inserted)
 		d.memoryBytes += len(insertion.blocks)*blockMemoryBytes + (len(inserted)-1)*rangeMemoryBytes
 	}
 	for _, deletion := range added.deletions {
 		state := d.ensureClient(deletion.client)
-		state.deleted = state.deleted.addSet(deletion.ranges)
+		state.deleted.addSet(deletion.ranges)
 		d.memoryBytes += len(deletion.ranges) * rangeMemoryBytes
 	}
 	return added
@@ -187,8 +187,8 @@ func (d *Document) Apply(update *Update) *Update {
 func (d *Document) StateVector() StateVector {
 	vector := make(StateVector, len(d.clients))
 	for client, state := range d.clients {
-		if len(state.inserted) > 0 && state.inserted[0].start == 0 {
-			vector[client] = state.inserted[0].end
+		if inserted := state.inserted.getSet(); len(inserted) > 0 && inserted[0].start == 0 {
+			vector[client] = inserted[0].end
 		}
 	}
 	return vector
@@ -203,7 +203,7 @@ func (d *Document) Clone() *Document {
 		state.sortBlocks()
 		state.blocks = slices.Clip(state.blocks) // The next append copies them, before any sort.
 		clone.clients[client] = &clientState{
-			state.blocks, state.isUnsorted, slices.Clone(state.inserted), slices.Clone(state.deleted), state.integrated,
+			state.blocks, state.isUnsorted, state.inserted.cloneBuffer(), state.deleted.cloneBuffer(), state.integrated,
 		}
 	}
 	return &clone
@@ -219,7 +219,7 @@ func (d *Document) GetCost() Cost { return Cost{d.memoryBytes, d.encodedBytes, d
 
 func (d *Document) listDeletions(clients []uint64) (deletions []clientRanges) {
 	for _, client := range clients {
-		if deleted := d.clients[client].deleted; len(deleted) > 0 {
+		if deleted := d.clients[client].deleted.getSet(); len(deleted) > 0 {
 			deletions = append(deletions, clientRanges{client, deleted})
 		}
 	}

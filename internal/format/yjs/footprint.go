@@ -11,7 +11,7 @@ import (
 // Footprint is what decides when Yjs can apply an update: the IDs that it inserts, and those that it depends on.
 // It has no content, and usually one run for each client.
 type Footprint struct {
-	// insertions has one non-empty entry per client.
+	// insertions has one non-empty entry per client, in descending client order.
 	insertions []clientRuns
 	// required has the last deleted element of each client, and those of RequireVector.
 	required     []itemID
@@ -78,44 +78,42 @@ func (l runList) findRun(clock uint64) (_ run, found bool) {
 	return run{}, false
 }
 
-// containsRange reports whether the list has every clock of other, which may be empty.
-func (l runList) containsRange(other clockRange) bool {
-	for index := l.searchRun(other.start); other.start < other.end; index++ {
-		if index == len(l) || l[index].start > other.start {
-			return false
-		}
-		other.start = l[index].end
+// addRuns adds the parts of other that the list lacks. It moves the later runs of l at most once.
+// It reuses the memory of l, and never that of other.
+func (l runList) addRuns(other runList) runList {
+	if len(other) == 0 {
+		return l
 	}
-	return true
-}
-
-// addRuns adds the parts of other from clock on that the list lacks. It reuses the memory of l, and never that of other.
-func (l runList) addRuns(other runList, clock uint64) runList {
+	var merged runList
+	first := max(l.searchRun(other[0].start)-1, 0)
+	next := first
 	for _, added := range other {
-		for start := max(added.start, clock); start < added.end; {
-			index, part := l.searchRun(start), run{clockRange{start, added.end}, added.dependencies}
-			if index < len(l) && l[index].start <= start {
-				start = l[index].end
-				continue
+		for start := added.start; start < added.end; {
+			if next < len(l) && l[next].start <= start {
+				merged, next = merged.appendRun(l[next]), next+1
+			} else if len(merged) == 0 || merged[len(merged)-1].end <= start {
+				part := run{clockRange{start, added.end}, added.dependencies}
+				if next < len(l) {
+					part.end = min(part.end, l[next].start)
+				}
+				merged = merged.appendRun(part)
 			}
-			if index < len(l) {
-				part.end = min(part.end, l[index].start)
-			}
-			l, start = l.insertRun(index, part), part.end
+			start = max(start, merged[len(merged)-1].end)
 		}
 	}
-	return l
+	if next < len(l) {
+		merged, next = merged.appendRun(l[next]), next+1
+	}
+	return slices.Replace(l, first, next, merged...)
 }
 
-func (l runList) insertRun(index int, added run) runList {
-	start, end := index, index
-	if index > 0 && l[index-1].canAbsorb(&added) {
-		start, added.start, added.dependencies = index-1, l[index-1].start, l[index-1].dependencies
+// appendRun adds a run that starts no earlier than the end of the last one.
+func (l runList) appendRun(added run) runList {
+	if last := len(l) - 1; last >= 0 && l[last].canAbsorb(&added) {
+		l[last].end = added.end
+		return l
 	}
-	if index < len(l) && added.canAbsorb(&l[index]) {
-		end, added.end = index+1, l[index].end
-	}
-	return slices.Replace(l, start, end, added)
+	return append(l, added)
 }
 
 // ParseFootprint accepts the same data as ParseUpdate.
@@ -162,10 +160,19 @@ func (d *updateDecoder) readRuns(blockCount *int) clientRuns {
 			}
 		}
 		if header.kind != kindSkip {
-			runs = runs.insertRun(len(runs), next)
+			runs = runs.appendRun(next)
 		}
 	}
 	return clientRuns{id.client, runs}
+}
+
+// getRuns returns nil if the update inserts nothing for client.
+func (f *Footprint) getRuns(client uint64) runList {
+	index := sort.Search(len(f.insertions), func(index int) bool { return f.insertions[index].client <= client })
+	if index == len(f.insertions) || f.insertions[index].client != client {
+		return nil
+	}
+	return f.insertions[index].runs
 }
 
 // HasInsertions reports whether the update holds at least one element.

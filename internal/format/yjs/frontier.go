@@ -11,15 +11,17 @@ import (
 // is a lower bound: an update that it would apply, the complete one applies too.
 type Frontier struct {
 	clocks StateVector
-	// pending has a non-empty list for each client with elements from its clock on.
-	pending         map[uint64]runList
+	// pending has an entry for each client with elements from its clock on.
+	pending         map[uint64]*pendingRuns
 	pendingRunCount int
-	// awaited has the clients of which an element could make a pending one applicable.
-	awaited ClientSet
+	// waiters has each client with a pending run at its clock exactly once, under the client of a dependency that the run lacks.
+	waiters map[uint64]*waiterHeap
 }
 
 // NewFrontier returns the frontier of an empty document.
-func NewFrontier() *Frontier { return &Frontier{clocks: StateVector{}, pending: map[uint64]runList{}} }
+func NewFrontier() *Frontier {
+	return &Frontier{clocks: StateVector{}, pending: map[uint64]*pendingRuns{}, waiters: map[uint64]*waiterHeap{}}
+}
 
 // StateVector returns what Y.encodeStateVector would encode. The caller must not modify it.
 func (f *Frontier) StateVector() StateVector { return f.clocks }
@@ -44,57 +46,34 @@ func (f *Frontier) isDirect(update *Footprint) bool {
 
 // Add includes the insertions of update.
 func (f *Frontier) Add(update *Footprint) {
-	if f.isDirect(update) && !update.InsertsForAny(f.awaited) {
-		for _, insertion := range update.insertions {
-			f.clocks[insertion.client] = max(f.clocks[insertion.client], insertion.runs[len(insertion.runs)-1].end)
-		}
-		return
-	}
+	clients := make([]uint64, 0, 4)
 	for _, insertion := range update.insertions {
-		if runs := f.pending[insertion.client].addRuns(insertion.runs, f.clocks[insertion.client]); len(runs) > 0 {
-			f.pending[insertion.client] = runs
+		if _, isWaiter := f.pending[insertion.client].findRun(f.clocks[insertion.client], nil); !isWaiter {
+			clients = append(clients, insertion.client)
 		}
 	}
-	f.integratePending()
-}
-
-// integratePending has the same result in every order of the map.
-func (f *Frontier) integratePending() {
-	t := f.startTrial()
-	for client, runs := range f.pending {
-		t.integrateRuns(client, runs)
-	}
-	maps.Copy(f.clocks, t.clocks)
-	f.awaited, f.pendingRunCount = t.isWaiting, 0
-	for client, runs := range f.pending {
-		if runs = runs[runs.searchRun(f.clocks[client]):]; len(runs) > 0 {
-			f.pending[client] = runs
-		} else {
-			delete(f.pending, client)
-		}
-		f.pendingRunCount += len(runs)
-	}
-	if len(f.pending) == 0 {
-		f.pending, f.awaited = map[uint64]runList{}, nil // A map keeps its largest size.
+	f.integrateClients(clients, update)
+	for _, insertion := range update.insertions {
+		f.addPending(insertion.client, insertion.runs)
 	}
 }
 
-// HasBase reports whether Yjs would apply every element that update adds. Those that are pending already do not count,
-// because a client that has loaded the document repeats them in its state.
-func (f *Frontier) HasBase(update *Footprint) bool {
+// CountAddedPendingRuns returns the number of runs of update that Yjs would keep pending. Elements that are pending already
+// do not count, because a client that has loaded the document repeats them in its state.
+//
+// With the result 0, Add applies every pending run that the search has visited, so no later search repeats that work.
+func (f *Frontier) CountAddedPendingRuns(update *Footprint) (runCount int) {
 	if f.isDirect(update) {
-		return true
+		return 0
 	}
 	t := f.startTrial(update)
 	for _, insertion := range update.insertions {
-		t.integrateRuns(insertion.client, insertion.runs)
-		for _, next := range insertion.runs {
-			if !f.pending[insertion.client].containsRange(clockRange{max(next.start, t.getClock(insertion.client)), next.end}) {
-				return false
-			}
+		if runs := f.pending[insertion.client].selectNewRuns(insertion.runs, f.clocks[insertion.client]); len(runs) > 0 {
+			t.integrateRuns(insertion.client, runs)
+			runCount += len(runs) - runs.searchRun(t.getClock(insertion.client))
 		}
 	}
-	return true
+	return runCount
 }
 
 // IsFirstState reports whether the frontier is empty, and Yjs would apply some of update. Such an update is the
@@ -161,7 +140,7 @@ func (f *Frontier) startTrial(updates ...*Footprint) *trial {
 
 func (t *trial) addUpdate(update *Footprint) {
 	for _, insertion := range update.insertions {
-		t.added[insertion.client] = t.added[insertion.client].addRuns(insertion.runs, 0)
+		t.added[insertion.client] = t.added[insertion.client].addRuns(insertion.runs)
 	}
 }
 
@@ -172,10 +151,7 @@ func (t *trial) getClock(client uint64) uint64 {
 func (t *trial) setClock(client, clock uint64) { t.clocks[client] = clock }
 
 func (t *trial) findRun(id itemID) (_ run, found bool) {
-	if pending, found := t.frontier.pending[id.client].findRun(id.clock); found {
-		return pending, true
-	}
-	return t.added[id.client].findRun(id.clock)
+	return t.frontier.pending[id.client].findRun(id.clock, t.added[id.client])
 }
 
 // integrateRuns reports whether Yjs would apply all of runs.
@@ -193,8 +169,9 @@ func (t *trial) isComplete(update *Footprint) bool {
 func (f *Frontier) Encode() []byte {
 	buffer := appendUints(f.clocks.Encode(), uint64(len(f.pending)))
 	for _, client := range sortClients(f.pending) {
-		buffer = appendUints(buffer, client, uint64(len(f.pending[client])))
-		for _, next := range f.pending[client] {
+		runs := f.pending[client].listRuns()
+		buffer = appendUints(buffer, client, uint64(len(runs)))
+		for _, next := range runs {
 			first, second := next.dependencies[0], next.dependencies[1]
 			buffer = appendUints(buffer, next.start, next.getLength(), first.client, first.end, second.client, second.end)
 		}
@@ -204,19 +181,20 @@ func (f *Frontier) Encode() []byte {
 
 // ParseFrontier decodes the result of Frontier.Encode.
 func ParseFrontier(data []byte) (*Frontier, error) {
-	d, f := decoder{data: data}, NewFrontier()
+	d, f, pending := decoder{data: data}, NewFrontier(), &Footprint{}
 	f.clocks = d.readStateVector()
 	for range d.readElements {
-		client := d.readUint()
+		insertion := clientRuns{client: d.readUint()}
 		for range d.readElements {
 			start := d.readUint()
 			next := run{clockRange{start, start + d.readUint()}, [2]clientPrefix{{d.readUint(), d.readUint()}, {d.readUint(), d.readUint()}}}
-			f.pending[client] = append(f.pending[client], next)
+			insertion.runs = append(insertion.runs, next)
 		}
+		pending.insertions = append(pending.insertions, insertion)
 	}
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("invalid Yjs frontier: %w", err)
 	}
-	f.integratePending()
+	f.Add(pending)
 	return f, nil
 }

@@ -109,7 +109,7 @@ func (g *integrator) integrateElement(id itemID) bool { return integrateElement(
 
 // integrateStored returns the end of the elements of client that Yjs would apply.
 func (g *integrator) integrateStored(client uint64) uint64 {
-	if inserted := g.document.getClient(client).inserted; len(inserted) > 0 {
+	if inserted := g.document.getClient(client).inserted.getSet(); len(inserted) > 0 {
 		g.integrateElement(itemID{client, inserted[len(inserted)-1].end - 1})
 	}
 	return g.getClock(client)

@@ -79,7 +79,7 @@ func (f *orphanFinder) followReference(source block) (client uint64, index int, 
 		target = header.rightOrigin
 	case header.hasParent:
 		target = header.parent
-		if f.document.getClient(target.client).deleted.overlapsRange(clockRange{target.clock, target.clock + 1}) {
+		if f.document.getClient(target.client).deleted.getSet().overlapsRange(clockRange{target.clock, target.clock + 1}) {
 			return 0, 0, statusOrphan
 		}
 	default:

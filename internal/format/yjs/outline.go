@@ -8,18 +8,28 @@ import (
 // Outline knows which IDs a document has inserted and deleted, and which of them Yjs would apply. It keeps no content
 // but that of pending elements, so it needs a small part of the memory of a Document. The zero value is empty.
 type Outline struct {
-	// document lacks the blocks below clientState.integrated, which no method of an Outline reads.
+	// document may lack the blocks below clientState.integrated, which no method of an Outline reads.
 	document Document
+	// trimmedBytes is the memory after the last trimBlocks, and addedBytes that of the updates since.
+	trimmedBytes, addedBytes int
 }
 
 // Apply adds update.
 func (o *Outline) Apply(update *Update) {
-	d := &o.document
-	d.memoryBytes = 0 // This prevents a compaction, which needs every block.
-	added := d.Apply(update)
-	g := newIntegrator(d)
-	for _, insertion := range added.insertions {
-		clock, state := g.integrateStored(insertion.client), d.clients[insertion.client]
+	o.document.memoryBytes = 0 // This prevents a compaction, which needs every block.
+	o.document.Apply(update)
+	// A trim visits every client and every pending block, so it waits until the memory has doubled.
+	if o.addedBytes += update.MemoryBytes(); o.addedBytes > o.trimmedBytes {
+		o.trimBlocks()
+	}
+}
+
+// trimBlocks discards the blocks that Yjs would apply.
+func (o *Outline) trimBlocks() {
+	o.trimmedBytes, o.addedBytes = 0, 0
+	g := newIntegrator(&o.document)
+	for client, state := range o.document.clients {
+		clock := g.integrateStored(client)
 		state.sortBlocks()
 		if count := state.searchBlock(clock); count > 0 {
 			// The copies release the update's bytes, and the array of its blocks.
@@ -27,6 +37,10 @@ func (o *Outline) Apply(update *Update) {
 			for index := range state.blocks {
 				state.blocks[index].encoded = bytes.Clone(state.blocks[index].encoded)
 			}
+		}
+		o.trimmedBytes += clientMemoryBytes
+		for _, pending := range state.blocks {
+			o.trimmedBytes += blockMemoryBytes + len(pending.encoded)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (d *Document) deleteOverwrittenValues() {
 	// A write that clients keep pending has not replaced anything yet.
 	for client, ranges := range d.listOverwrittenValues(d.getIntegratedVector()) {
 		state := d.clients[client]
-		state.deleted = state.deleted.addSet(normalizeRanges(ranges))
+		state.deleted.addSet(normalizeRanges(ranges))
 	}
 }
 
@@ -92,7 +92,7 @@ func (d *Document) listOverwrittenValues(vector StateVector) map[uint64][]clockR
 	x.statuses[0] = writeWithoutKey
 	overwritten := map[uint64][]clockRange{}
 	x.visitWrites(vector, func(number blockNumber, client uint64, source block) {
-		if x.resolveStatus(number) == writeOverwritten && len(rangeSet{source.clockRange}.subtractSet(d.clients[client].deleted)) > 0 {
+		if x.resolveStatus(number) == writeOverwritten && len(rangeSet{source.clockRange}.subtractSet(d.clients[client].deleted.getSet())) > 0 {
 			overwritten[client] = append(overwritten[client], source.clockRange)
 		}
 	})

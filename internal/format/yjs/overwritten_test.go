@@ -45,7 +45,7 @@ func TestOverwrittenValuesAreSearchedOnlyForNewInsertions(t *testing.T) {
 
 	document.Apply(ParseValidUpdate(yjstest.Encode(1, 1, 2, 0, flagMapKey|byte(kindString), 1, "map", "7", "y", 0)))
 	encodeDifference(mapEntryCount)()
-	require.Equal(t, rangeSet{{7, 8}}, document.getClient(1).deleted)
+	require.Equal(t, rangeSet{{7, 8}}, document.getClient(1).deleted.getSet())
 }
 
 func TestFirstUpdateOfAClientIsNotCopied(t *testing.T) {

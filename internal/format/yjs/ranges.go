@@ -58,10 +58,15 @@ func (s rangeSet) addSet(other rangeSet) rangeSet {
 	return slices.Replace(s, first, next, merged...)
 }
 
+// searchRange returns the index of the first range that ends after clock.
+func (s rangeSet) searchRange(clock uint64) int {
+	return sort.Search(len(s), func(index int) bool { return s[index].end > clock })
+}
+
 // partitionRange yields the consecutive parts of whole, each with whether the set contains it.
 func (s rangeSet) partitionRange(whole clockRange) iter.Seq2[clockRange, bool] {
 	return func(yield func(clockRange, bool) bool) {
-		index := sort.Search(len(s), func(index int) bool { return s[index].end > whole.start })
+		index := s.searchRange(whole.start)
 		for clock := whole.start; clock < whole.end; {
 			end, isContained := whole.end, index < len(s) && s[index].start <= clock
 			if isContained {
@@ -92,12 +97,56 @@ func (s rangeSet) subtractSet(other rangeSet) (remainder rangeSet) {
 
 // overlapsRange reports whether the set contains any clock of other.
 func (s rangeSet) overlapsRange(other clockRange) bool {
-	index := sort.Search(len(s), func(index int) bool { return s[index].end > other.start })
+	index := s.searchRange(other.start)
 	return index < len(s) && s[index].start < other.end
 }
 
 // containsRange reports whether the set contains every clock of other.
 func (s rangeSet) containsRange(other clockRange) bool {
-	index := sort.Search(len(s), func(index int) bool { return s[index].end > other.start })
+	index := s.searchRange(other.start)
 	return index < len(s) && s[index].start <= other.start && other.end <= s[index].end
+}
+
+// maxMovedRangeCount bounds the ranges that one addition to a rangeBuffer moves, apart from a flush.
+const maxMovedRangeCount = 1024
+
+// rangeBuffer is the union of two sets. An addition to a rangeSet moves all later ranges, so a series in
+// descending order would take quadratic time. Here such additions collect in recent, and are merged together.
+type rangeBuffer struct{ flushed, recent rangeSet }
+
+// getSet flushes the buffer. The caller must not modify the result.
+func (b *rangeBuffer) getSet() rangeSet {
+	if len(b.recent) > 0 {
+		b.flushed, b.recent = b.flushed.addSet(b.recent), nil
+	}
+	return b.flushed
+}
+
+func (b *rangeBuffer) addSet(other rangeSet) {
+	if index := len(b.flushed) - maxMovedRangeCount; index <= 0 || len(other) == 0 || b.flushed[index].start <= other[0].start {
+		b.flushed = b.flushed.addSet(other)
+	} else if b.recent = b.recent.addSet(other); len(b.recent) > maxMovedRangeCount {
+		b.getSet()
+	}
+}
+
+func (b *rangeBuffer) cloneBuffer() rangeBuffer {
+	return rangeBuffer{flushed: slices.Clone(b.getSet())}
+}
+
+// subtractFromSet returns the parts of source that the buffer does not contain.
+func (b *rangeBuffer) subtractFromSet(source rangeSet) rangeSet {
+	if len(b.recent) > 0 {
+		source = source.subtractSet(b.recent)
+	}
+	return source.subtractSet(b.flushed)
+}
+
+// subtractFromBlocks is subtractBlocks with the ranges of the buffer.
+func (b *rangeBuffer) subtractFromBlocks(source clientBlocks) (remainder []block, overlaps bool) {
+	if len(b.recent) > 0 {
+		source.blocks, overlaps = subtractBlocks(source, b.recent)
+	}
+	remainder, overlapsFlushed := subtractBlocks(source, b.flushed)
+	return remainder, overlaps || overlapsFlushed
 }

@@ -94,7 +94,7 @@ func (d *Document) verifyEncoding(encoded []byte) error {
 		return sections[id] == nil && len(expected) == 0 || sections[id] != nil && slices.Equal(expected, *sections[id])
 	}
 	for client, state := range d.clients {
-		if !isEqual(state.inserted, sectionID{client, false}) || !isEqual(state.deleted, sectionID{client, true}) {
+		if !isEqual(state.inserted.getSet(), sectionID{client, false}) || !isEqual(state.deleted.getSet(), sectionID{client, true}) {
 			return fmt.Errorf("verify compacted document: the IDs of client %d differ", client)
 		}
 	}

@@ -6,7 +6,7 @@ import "fmt"
 // merges. None of several may be empty, because a v2 update starts like an empty v1 update.
 func ParseClientSequence(data []byte) (*Update, error) {
 	d := updateDecoder{decoder: decoder{data: data}, maxEntries: getClientEntryLimit(data)}
-	merged := Document{KeepsDeleted: true}
+	var merger updateMerger
 	for {
 		start := d.offset
 		update := &Update{insertions: d.readInsertions(), deletions: d.readDeletions()}
@@ -20,9 +20,9 @@ func ParseClientSequence(data []byte) (*Update, error) {
 		if d.err != nil {
 			return nil, fmt.Errorf("invalid Yjs v1 update: %w", d.err)
 		}
-		merged.Apply(update)
+		merger.addUpdate(update)
 		if d.offset == len(data) {
-			return ParseValidUpdate(merged.EncodeDifference(nil)), nil
+			return ParseValidUpdate(merger.encodeMerge()), nil
 		}
 	}
 }

@@ -125,7 +125,7 @@ func (d *updateDecoder) readInsertions() []clientBlocks {
 		count, id := d.readCount(), itemID{d.readUint(), d.readUint()}
 		var known rangeSet
 		if d.known != nil {
-			known = d.known.getClient(id.client).inserted
+			known = d.known.getClient(id.client).inserted.getSet()
 		}
 		var blocks []block
 		for remaining := count; remaining > 0 && d.err == nil; remaining-- {
@@ -185,6 +185,24 @@ func (u *Update) HasInsertions() bool {
 // HasDeletions reports whether the update deletes at least one element.
 func (u *Update) HasDeletions() bool {
 	return len(u.deletions) > 0
+}
+
+func (u *Update) getDeletionsByClient() map[uint64]rangeSet {
+	deletions := make(map[uint64]rangeSet, len(u.deletions))
+	for _, deletion := range u.deletions {
+		deletions[deletion.client] = deletion.ranges
+	}
+	return deletions
+}
+
+// listTombstones returns the clocks of the blocks without content.
+func (c clientBlocks) listTombstones() (tombstones rangeSet) {
+	for _, next := range c.blocks {
+		if next.getKind().isTombstone() {
+			tombstones = tombstones.appendRange(next.clockRange)
+		}
+	}
+	return tombstones
 }
 
 // HasMapWrites reports whether the update may set a map key, which deletes a concurrent value of that key

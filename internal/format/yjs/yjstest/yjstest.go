@@ -43,3 +43,13 @@ func EncodeInsertionAfter(client, clock int, text string, originClient, originCl
 func JoinReplacement(insertion, deletion []byte) []byte {
 	return Encode(insertion[:len(insertion)-1], deletion[1:])
 }
+
+// EncodeClients returns the update in which clientCount clients from firstClient on each type a character after
+// that of originClient at originClock.
+func EncodeClients(firstClient, clientCount, originClient, originClock int) []byte {
+	data := Encode(clientCount)
+	for index := range clientCount {
+		data = append(data, Encode(1, firstClient+index, 0, byte(0x84), originClient, originClock, "x")...)
+	}
+	return append(data, 0)
+}
