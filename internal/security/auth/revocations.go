@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,25 +24,38 @@ type Scope struct {
 	IsPrefix bool
 }
 
-// overlapsPrefix reports whether prefix covers a document of s.
-func (s Scope) overlapsPrefix(prefix string) bool {
-	return PrefixCovers(prefix, s.ID) || s.IsPrefix && PrefixCovers(s.ID, prefix)
-}
-
-// revocations is safe for concurrent use.
+// revocations is safe for concurrent use. The event loop takes its mutex, and never Verifier.mutex.
 type revocations struct {
 	mutex sync.RWMutex
 	// times maps a subject and a prefix to the Unix time up to which the subject's tokens are refused there.
 	times map[string]map[string]int64
+	// dueSubjects maps the Unix time of revocations to their subjects, until one timer has rechecked the watches of those.
+	dueSubjects map[int64]map[string]struct{}
 }
 
 // checkGrant refuses a grant that was issued before a revocation in scope. One without "iat" may have been.
 func (r *revocations) checkGrant(grant *Grant, scope Scope) *protocol.Error {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	for prefix, revokedAt := range r.times[grant.Subject()] {
-		if issuedAt := grant.claims.IssuedAt; (issuedAt == nil || issuedAt.Unix() <= revokedAt) && scope.overlapsPrefix(prefix) {
-			return errRevoked
+	times, issuedAt := r.times[grant.Subject()], int64(math.MinInt64)
+	if len(times) == 0 {
+		return nil
+	}
+	if grant.claims.IssuedAt != nil {
+		issuedAt = grant.claims.IssuedAt.Unix()
+	}
+	for length := range len(scope.ID) + 1 {
+		if prefix := scope.ID[:length]; PrefixCovers(prefix, scope.ID) {
+			if revokedAt, found := times[prefix]; found && issuedAt <= revokedAt {
+				return errRevoked
+			}
+		}
+	}
+	if scope.IsPrefix {
+		for prefix, revokedAt := range times {
+			if issuedAt <= revokedAt && PrefixCovers(scope.ID, prefix) {
+				return errRevoked
+			}
 		}
 	}
 	return nil
@@ -49,26 +64,46 @@ func (r *revocations) checkGrant(grant *Grant, scope Scope) *protocol.Error {
 // AddRevocation refuses, under prefix, the tokens of subject that were issued up to the Unix time revokedAt.
 // Their watches end early in the next second, because a client then asks for a new token, whose "iat" must be later.
 func (v *Verifier) AddRevocation(subject, prefix string, revokedAt int64) {
-	v.revocations.mutex.Lock()
-	if v.revocations.times[subject] == nil {
-		v.revocations.times[subject] = map[string]int64{}
+	r, now := &v.revocations, v.config.ReadClock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.times[subject] == nil {
+		r.times[subject] = map[string]int64{}
 	}
-	v.revocations.times[subject][prefix] = revokedAt
-	v.revocations.mutex.Unlock()
+	r.times[subject][prefix] = revokedAt
+	// Earlier revocations, such as the stored ones at a start, are all due at once and share a timer.
+	second := max(revokedAt, now.Add(-sessionEndDelay).Unix())
+	if r.dueSubjects[second] == nil {
+		r.dueSubjects[second] = map[string]struct{}{}
+		time.AfterFunc(min(time.Unix(second, 0).Sub(now), 0)+sessionEndDelay, func() { v.recheckDueSubjects(second) })
+	}
+	r.dueSubjects[second][subject] = struct{}{}
+}
 
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if len(v.watches[subject]) > 0 {
-		time.AfterFunc(min(time.Unix(revokedAt, 0).Sub(v.config.ReadClock()), 0)+sessionEndDelay, func() { v.recheckSubject(subject) })
+// recheckDueSubjects holds no mutex for longer than the check of one watch, or the copy of one subject's watches.
+func (v *Verifier) recheckDueSubjects(second int64) {
+	v.revocations.mutex.Lock()
+	subjects := v.revocations.dueSubjects[second]
+	delete(v.revocations.dueSubjects, second)
+	v.revocations.mutex.Unlock()
+	for subject := range subjects {
+		v.mutex.Lock()
+		watches := slices.Collect(maps.Keys(v.watches[subject]))
+		v.mutex.Unlock()
+		for _, w := range watches {
+			if v.revocations.checkGrant(w.grant, w.scope) != nil {
+				v.recheckWatch(w)
+			}
+		}
 	}
 }
 
-func (v *Verifier) recheckSubject(subject string) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	for w := range v.watches[subject] {
-		v.checkWatch(w)
+// CheckRevocation refuses grant if it has been revoked in scope since its authorization.
+func (v *Verifier) CheckRevocation(grant *Grant, scope Scope) *protocol.Error {
+	if v == nil {
+		return nil
 	}
+	return v.revocations.checkGrant(grant, scope)
 }
 
 // RemoveRevocation undoes AddRevocation.

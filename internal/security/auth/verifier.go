@@ -72,7 +72,7 @@ func NewVerifier(config Config) (*Verifier, error) {
 		options = append(options, jwt.WithAudience(config.Audience))
 	}
 	verifier := &Verifier{config: config, parser: jwt.NewParser(options...), watches: map[string]map[*watch]struct{}{}}
-	verifier.revocations.times = map[string]map[string]int64{}
+	verifier.revocations.times, verifier.revocations.dueSubjects = map[string]map[string]int64{}, map[int64]map[string]struct{}{}
 	verifier.keySet.Store(&keySet{files: make([]keyFile, len(config.KeyFiles))})
 	if err := verifier.Reload(); err != nil {
 		return nil, err

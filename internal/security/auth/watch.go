@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -36,13 +37,7 @@ func (v *Verifier) Watch(grant *Grant, documentID string, onExpiring func(), onE
 
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	w.timer = time.AfterFunc(lifetime-w.warningLifetime, func() {
-		v.mutex.Lock()
-		defer v.mutex.Unlock()
-		if _, active := v.watches[grant.Subject()][w]; active {
-			v.checkWatch(w)
-		}
-	})
+	w.timer = time.AfterFunc(lifetime-w.warningLifetime, func() { v.recheckWatch(w) })
 	return v.addWatch(w)
 }
 
@@ -54,6 +49,20 @@ func (v *Verifier) WatchRevocation(grant *Grant, scope Scope, onRevoked func(*pr
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return v.addWatch(&watch{grant: grant, scope: scope, onEnd: onRevoked})
+}
+
+// BindContext returns a context that ends when grant is revoked in scope, and has ended already if it is. All work that
+// continues after the authorization of a request runs under such a context, so none of its steps starts after a revocation.
+func (v *Verifier) BindContext(parent context.Context, grant *Grant, scope Scope) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	stopWatch := v.WatchRevocation(grant, scope, func(*protocol.Error) { cancel() })
+	if v.CheckRevocation(grant, scope) != nil {
+		cancel()
+	}
+	return ctx, func() {
+		stopWatch()
+		cancel()
+	}
 }
 
 func (v *Verifier) addWatch(w *watch) (stop func()) {
@@ -77,6 +86,15 @@ func (v *Verifier) removeWatch(w *watch) {
 	subject := w.grant.Subject()
 	if delete(v.watches[subject], w); len(v.watches[subject]) == 0 {
 		delete(v.watches, subject)
+	}
+}
+
+// recheckWatch is checkWatch for a watch that may have been stopped.
+func (v *Verifier) recheckWatch(w *watch) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if _, active := v.watches[w.grant.Subject()][w]; active {
+		v.checkWatch(w)
 	}
 }
 
