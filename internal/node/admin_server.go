@@ -64,7 +64,9 @@ func (n *node) requireToken(authorize func(token string) (*auth.Grant, *protocol
 			problem.Write(w, failure)
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(auth.WithGrant(r.Context(), grant)))
+		bound, stopWatch := n.secrets.verifier.BindRequest(r, grant, auth.Scope{})
+		defer stopWatch()
+		next.ServeHTTP(w, bound)
 	})
 }
 

@@ -41,28 +41,18 @@ func (u *Update) IsReadableState() bool {
 	return slices.ContainsFunc(u.insertions, func(insertion clientBlocks) bool { return vector[insertion.client] > 0 })
 }
 
-// IsStateWithDeletedContent reports whether the update may be the state of a Y.Doc that keeps deleted content. A Y.Doc
-// divides its structs where it deletes, so a struct that is deleted in part shows a merge of updates instead.
-func (u *Update) IsStateWithDeletedContent() (hasDeletedContent bool) {
+// IsStateWithDeletedContent reports whether the update has content that it deletes, and that Yjs would apply to an empty document.
+// A merge of updates counts too, because the snapshot of a document that keeps deleted content has the same bytes.
+func (u *Update) IsStateWithDeletedContent() bool {
 	if !u.HasDeletions() {
 		return false
 	}
 	vector, _ := new(Document).ExtendVector(nil, u)
-	deleted := make(map[uint64]rangeSet, len(u.deletions))
-	for _, deletion := range u.deletions {
-		deleted[deletion.client] = deletion.ranges
-	}
-	for _, insertion := range u.insertions {
-		for _, next := range insertion.blocks {
+	deleted := u.getDeletionsByClient()
+	return slices.ContainsFunc(u.insertions, func(insertion clientBlocks) bool {
+		return slices.ContainsFunc(insertion.blocks, func(next block) bool {
 			// A Y.Doc discards no content while that is pending.
-			if next.end > vector[insertion.client] || next.getKind().isTombstone() || !deleted[insertion.client].overlapsRange(next.clockRange) {
-				continue
-			}
-			if len(rangeSet{next.clockRange}.subtractSet(deleted[insertion.client])) > 0 {
-				return false
-			}
-			hasDeletedContent = true
-		}
-	}
-	return hasDeletedContent
+			return next.end <= vector[insertion.client] && !next.getKind().isTombstone() && deleted[insertion.client].overlapsRange(next.clockRange)
+		})
+	})
 }

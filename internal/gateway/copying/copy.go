@@ -57,13 +57,16 @@ type copier struct {
 }
 
 // CopyDocument blocks until the target has the content. It is not new if an earlier request has made the same copy.
-func CopyDocument(fabric service.Service, gate *capacity.Gate, request Request) (isNew bool, failure *protocol.Error) {
+// The end of ctx stops a copy that has not begun to write.
+func CopyDocument(ctx context.Context, fabric service.Service, gate *capacity.Gate, request Request) (isNew bool, failure *protocol.Error) {
 	if request.SourceID == request.TargetID {
 		return false, protocol.NewError(protocol.CodeInvalidRequest, "copy_from is the ID of the new document")
 	}
 	c := &copier{Request: request, service: fabric, gate: gate}
 	defer func() { gate.ReleaseOutput(c.reservedBytes) }()
-	if failure := c.readSource(); failure != nil {
+	if failure := c.readSource(ctx); ctx.Err() != nil {
+		return false, step.ErrCancelled
+	} else if failure != nil {
 		failure.Message = "copy_from: " + failure.Message
 		return false, failure
 	}
@@ -82,14 +85,14 @@ func (c *copier) submitRequest(documentID string, request *wire.Request) (*wire.
 	return step.Submit(context.Background(), c.service, documentID, request)
 }
 
-func (c *copier) readSource() *protocol.Error {
+func (c *copier) readSource(ctx context.Context) *protocol.Error {
 	var historyID, endSeq uint64
 	for isFirst := true; isFirst || c.seq < endSeq; isFirst = false {
 		request := &wire.Request{HistoryId: historyID, Operation: &wire.Request_Read{Read: &wire.Read{After: c.seq}}}
 		if c.AtSeq != nil {
 			request.Operation = &wire.Request_HistoryRead{HistoryRead: &wire.HistoryRead{AtSeq: c.AtSeq, After: c.seq}}
 		}
-		response, failure := c.submitRequest(c.SourceID, request)
+		response, failure := step.Submit(ctx, c.service, c.SourceID, request)
 		if failure != nil {
 			return failure
 		}

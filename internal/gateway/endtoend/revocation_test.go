@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,9 +19,12 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/emulation"
 	"github.com/bivane/fabric/internal/harness/launcher"
 	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
+	"github.com/bivane/fabric/internal/node/admin"
 	"github.com/bivane/fabric/internal/security/auth"
 )
 
@@ -35,8 +39,12 @@ func startTokenCluster(t *testing.T, siteCount int) tokenCluster {
 }
 
 func (c tokenCluster) signToken(subject, prefix string, permission auth.Permission) string {
+	return c.signTokenAt(time.Now(), subject, prefix, permission)
+}
+
+func (c tokenCluster) signTokenAt(issuedAt time.Time, subject, prefix string, permission auth.Permission) string {
 	claims := auth.Claims{Prefix: &prefix, Permissions: []auth.Permission{permission}}
-	claims.Subject, claims.IssuedAt, claims.ExpiresAt = subject, jwt.NewNumericDate(time.Now()), jwt.NewNumericDate(time.Now().Add(time.Hour))
+	claims.Subject, claims.IssuedAt, claims.ExpiresAt = subject, jwt.NewNumericDate(issuedAt), jwt.NewNumericDate(time.Now().Add(time.Hour))
 	token, err := auth.SignToken(c.TokenKey(), &claims)
 	require.NoError(c.t, err)
 	return token
@@ -123,6 +131,45 @@ func TestRevocationEndsEveryKindOfAccessAtAnotherSite(t *testing.T) {
 	require.Len(t, page.Edits, 1)
 }
 
+func TestAdminCallWhoseBodyEndsAfterARevocationIsRefused(t *testing.T) {
+	c := startTokenCluster(t, 3)
+	node := c.Nodes()[0]
+	body, upload := io.Pipe()
+	encoded := disk.Encode(&wire.MaintenanceCall{Operation: &wire.MaintenanceCall_ListSites{ListSites: true}})
+	request, err := http.NewRequestWithContext(newContext(t), http.MethodPost, node.AdminURL+admin.PathMaintenanceCall, body)
+	require.NoError(t, err)
+	// The transport reads the body only after the node has authorized the request and begun to read.
+	request.Header = http.Header{"Authorization": {"Bearer " + c.signToken("ann", "", auth.Admin)}, "Expect": {"100-continue"}}
+	request.ContentLength = int64(len(encoded))
+	go func() {
+		_, _ = upload.Write(encoded[:1]) // A failure ends the request.
+		c.getCode(node, c.Token(), "POST /v1/revocations", strings.NewReader(`{"subject": "ann", "prefix": ""}`))
+		_, _ = upload.Write(encoded[1:])
+		_ = upload.Close()
+	}()
+	response, err := (&http.Transport{ExpectContinueTimeout: testTimeout, DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(answer), protocol.CodeTokenRevoked)
+}
+
+func TestClientContinuesWhileItsTokensAreIssuedEverLater(t *testing.T) {
+	c := startTokenCluster(t, 3)
+	c.revokeSubject("ann")
+	connect := func() *client.Client {
+		// The issuer dates its first three tokens before the revocation.
+		var tokenCount atomic.Int64
+		return c.connectClient(c.Nodes()[0], func() string {
+			return c.signTokenAt(time.Now().Add(time.Duration(min(tokenCount.Add(1)-4, 0))*time.Minute), "ann", "team/", auth.Write)
+		})
+	}
+	appendEdits(t, openSession(t, connect(), "team/a", client.SessionOptions{}), "edit")
+	_, err := connect().Read(newContext(t), "team/a", client.ReadOptions{})
+	require.NoError(t, err)
+}
+
 // revokeSubject returns a token of subject that the first node has revoked.
 func (c tokenCluster) revokeSubject(subject string) (token string) {
 	token = c.signToken(subject, "team/", auth.Write)
@@ -174,7 +221,7 @@ func TestNodeWhoseClockIsSecondsOffDatesARevocationByItsPeers(t *testing.T) {
 
 func TestRevocationRequestIsChecked(t *testing.T) {
 	c := startTokenCluster(t, 3)
-	node, admin := c.Nodes()[0], c.signToken("backend", "team/", auth.Admin)
+	node, adminToken := c.Nodes()[0], c.signToken("backend", "team/", auth.Admin)
 	longest := strings.Repeat("a", protocol.MaxIDBytes)
 	for body, expected := range map[string]string{
 		`{"subject": "ann", "prefix": "team/sub/"}`:                               "ok",
@@ -191,13 +238,13 @@ func TestRevocationRequestIsChecked(t *testing.T) {
 		`{"subject": "ann", "prefix": "team/"} {"subject": "bob"}`:                protocol.CodeInvalidRequest,
 		"{\"subject\": \"\xe9\", \"prefix\": \"team/\"}":                          protocol.CodeInvalidRequest,
 	} {
-		require.Equal(t, expected, c.getCode(node, admin, "POST /v1/revocations", strings.NewReader(body)), "%.600s", body)
+		require.Equal(t, expected, c.getCode(node, adminToken, "POST /v1/revocations", strings.NewReader(body)), "%.600s", body)
 	}
 	body := strings.NewReader(`{"subject": "ann", "prefix": "team/"}`)
 	require.Equal(t, protocol.CodePermissionDenied, c.getCode(node, c.signToken("bob", "team/", auth.Write), "POST /v1/revocations", body))
 
 	token := c.signToken("bob", "team/", auth.Write)
-	output, err := c.RunCommand(t.Context(), "doc", "revoke", "bob", "--prefix", "team/", "--url", node.ClientURL, "--token", admin)
+	output, err := c.RunCommand(t.Context(), "doc", "revoke", "bob", "--prefix", "team/", "--url", node.ClientURL, "--token", adminToken)
 	require.NoError(t, err, "%s", output)
 	require.Equal(t, protocol.CodeTokenRevoked, c.getCode(node, token, "PUT /v1/docs/team%2Fa", nil))
 }

@@ -48,7 +48,10 @@ func TestImportsOfAnotherServersState(t *testing.T) {
 		{"GET /v1/docs/versions", "", 404, `{"code": "not_found"}`},
 		{"PATCH /yjs/versions?gc=false", withVersions, 200, `{"seq": 1}`},
 		{"PATCH /yjs/discarded?gc=true", withVersions, 200, `{"seq": 1}`},
-		{"PATCH /yjs/merged", deleteFirstCharacter(yjstest.EncodeInsertion(1, 0, "ab")), 200, `{"seq": 1}`},
+		// A node's own snapshot of the document "versions" has this form, in which a struct is deleted in part.
+		{"PATCH /yjs/merged", deleteFirstCharacter(yjstest.EncodeInsertion(1, 0, "ab")), 400, `{"code": "invalid_request"}`},
+		{"PATCH /yjs/merged?gc=true", deleteFirstCharacter(yjstest.EncodeInsertion(1, 0, "ab")), 200, `{"seq": 1}`},
+		{"PATCH /yjs/concatenated", string(yjstest.EncodeInsertion(1, 0, "ab")) + string(yjstest.EncodeDeletion(1, 0, 1)), 200, `{"seq": 1}`},
 
 		// The node derives the deletion of the losing value, which must not make an early insertion a replacement.
 		{"POST /v1/docs/map/edits", encodeMapWrite(1), 200, `{"seq": 1}`},

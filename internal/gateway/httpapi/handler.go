@@ -155,8 +155,7 @@ func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	c.target.Subject, c.target.IsBot, c.target.MayAppend = grant.Subject(), grant.IsBot(), grant.Allows(c.target.DocumentID, auth.Write)
-	c.target.Tenant, c.grant = grant.Tenant(), grant
+	c.grant = grant
 	if selected.auditedAction != "" {
 		c.config.Verifier.LogAction(selected.auditedAction, grant, c.target.DocumentID)
 	}
@@ -164,10 +163,8 @@ func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 	if failure = c.parseInput(selected); failure != nil {
 		return failure
 	}
-	if selected.permission == auth.Write {
-		if c.target.Residency, failure = grant.ResolveResidency(c.query.getOptionalString("residency")); failure != nil {
-			return failure
-		}
+	if failure = c.target.ApplyGrant(grant, selected.permission, c.query.getOptionalString("residency")); failure != nil {
+		return failure
 	}
 	class := admission.Read
 	if selected.hasBody {

@@ -97,8 +97,10 @@ func (c *call) createOrCopy() *protocol.Error {
 	if failure := cmp.Or(c.query.failure, protocol.ValidateDocumentID(sourceID), c.authorizeMore(sourceID, request.GetSourcePermission())); failure != nil {
 		return failure
 	}
-	return c.serveJob(jobSpec{run: func(context.Context) jobResult {
-		isNew, failure := copying.CopyDocument(service.TenantService{Service: c.config.Service, Tenant: c.target.Tenant}, c.config.Gate, request)
+	return c.serveJob(jobSpec{run: func(ctx context.Context) jobResult {
+		ctx, stopWatch := c.config.Verifier.BindContext(ctx, c.grant, auth.Scope{ID: sourceID})
+		defer stopWatch()
+		isNew, failure := copying.CopyDocument(ctx, service.TenantService{Service: c.config.Service, Tenant: c.target.Tenant}, c.config.Gate, request)
 		if failure != nil {
 			return jobResult{failure: failure}
 		}

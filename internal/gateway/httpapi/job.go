@@ -176,7 +176,7 @@ func (c *call) startJob(spec jobSpec) *job {
 	lifetime, run := minResultLifetime+time.Duration(len(spec.body))*time.Second/minUploadBytesPerSecond, spec.run
 	c.bodyMemory = nil
 	gate.Reserve(admission.Background, callBytes)
-	stopWatch := c.config.Verifier.WatchRevocation(c.grant, auth.Scope{ID: c.target.DocumentID}, func(*protocol.Error) { cancel() })
+	ctx, stopWatch := c.config.Verifier.BindContext(ctx, c.grant, auth.Scope{ID: c.target.DocumentID})
 	go func() {
 		started.result = run(ctx)
 		stopWatch()

@@ -41,7 +41,7 @@ type Target struct {
 	Residency *wire.Residency
 	// IsBot is set if the token's edits do not affect placement.
 	IsBot bool
-	// MayAppend is set if the token of an HTTP request grants write.
+	// MayAppend is set if the token grants write.
 	MayAppend bool
 	// RequiresDependencies refuses every update with a missing dependency, and not only a replacement.
 	RequiresDependencies bool
@@ -55,6 +55,16 @@ type Target struct {
 	KeepsDeleted bool
 	// RequiresGCChoice refuses the import of a state with deleted content, because the request has no parameter gc.
 	RequiresGCChoice bool
+}
+
+// ApplyGrant sets what follows from the token of a request that needs permission. requestedLabel may be nil.
+// Every request that stores content takes its residency from here.
+func (t *Target) ApplyGrant(grant *auth.Grant, permission auth.Permission, requestedLabel *string) (failure *protocol.Error) {
+	t.Subject, t.IsBot, t.Tenant, t.MayAppend = grant.Subject(), grant.IsBot(), grant.Tenant(), grant.Allows(t.DocumentID, auth.Write)
+	if permission == auth.Write || permission == auth.Snapshot {
+		t.Residency, failure = grant.ResolveResidency(requestedLabel)
+	}
+	return failure
 }
 
 // Compaction is the result of a compaction.

@@ -2,6 +2,7 @@ package native
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -38,7 +39,7 @@ func (c *connection) handleCopy(id uint32, request *protocol.Request) {
 	operation := request.GetCopy()
 	copied := copying.Request{SourceID: operation.SourceId, TargetID: request.DocumentId, AtSeq: operation.AtSeq}
 	grant, targetRefusal := c.config.Verifier.Authorize(request.Token, copied.TargetID, auth.Write)
-	_, sourceRefusal := c.config.Verifier.Authorize(operation.SourceToken, copied.SourceID, copied.GetSourcePermission())
+	sourceGrant, sourceRefusal := c.config.Verifier.Authorize(operation.SourceToken, copied.SourceID, copied.GetSourcePermission())
 	failure := cmp.Or(validateRequest(request), protocol.ValidateDocumentID(copied.SourceID), targetRefusal, sourceRefusal)
 	if failure == nil {
 		copied.Residency, failure = grant.ResolveResidency(request.Residency)
@@ -48,8 +49,10 @@ func (c *connection) handleCopy(id uint32, request *protocol.Request) {
 		c.sendResponse(id, &protocol.Response{Error: failure})
 		return
 	}
-	c.startJob(id, func() *protocol.Response {
-		isNew, failure := copying.CopyDocument(service.TenantService{Service: c.config.Service, Tenant: grant.Tenant()}, c.config.Gate, copied)
+	c.startJob(id, grant, copied.TargetID, func(ctx context.Context) *protocol.Response {
+		ctx, stopWatch := c.config.Verifier.BindContext(ctx, sourceGrant, auth.Scope{ID: copied.SourceID})
+		defer stopWatch()
+		isNew, failure := copying.CopyDocument(ctx, service.TenantService{Service: c.config.Service, Tenant: grant.Tenant()}, c.config.Gate, copied)
 		return &protocol.Response{Error: failure, Created: isNew}
 	})
 }

@@ -2,6 +2,7 @@ package native
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -72,12 +73,15 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) {
 }
 
 // startJob is startRequest for a Request with several steps. run blocks until it has the answer.
-func (c *connection) startJob(id uint32, run func() *protocol.Response) {
+// Its context ends when grant is revoked for documentID.
+func (c *connection) startJob(id uint32, grant *auth.Grant, documentID string, run func(context.Context) *protocol.Response) {
 	c.startRequest(id, func(finish func()) {
 		notices := c.startNoticesAtDeadline(id)
 		go func() {
 			defer finish()
-			response := run()
+			ctx, stopWatch := c.config.Verifier.BindContext(context.Background(), grant, auth.Scope{ID: documentID})
+			defer stopWatch()
+			response := run(ctx)
 			notices.stop()
 			c.sendResponse(id, response)
 		}()

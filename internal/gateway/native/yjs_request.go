@@ -18,11 +18,13 @@ const maxUploadBytes = httpapi.MaxYjsUpdateBytes + protocol.MaxMessageBytes - pr
 
 // announcedUpload is a StoreYjsUpdate whose update is the connection's next message. The two are separate,
 // so that the token is checked before the upload uses memory. It must still be valid when the upload
-// starts, and may expire during it.
+// starts. It may expire during the upload, but a revocation refuses it at any time.
 type announcedUpload struct {
-	id      uint32
-	target  httpapi.Target
-	token   string
+	id     uint32
+	target httpapi.Target
+	token  string
+	// grant is set when the upload starts.
+	grant   *auth.Grant
 	refusal *protocol.Error
 	// sessionClientID is that of the session that already has the update.
 	sessionClientID string
@@ -34,8 +36,7 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) {
 	target.ComparesContent, target.IsDryRun = store.GetClientId() == "", store.GetIsDryRun()
 	grant, refusal := c.config.Verifier.Authorize(request.Token, request.DocumentId, auth.Write)
 	if refusal = cmp.Or(validateRequest(request), refusal); refusal == nil {
-		target.Subject, target.IsBot, target.Tenant = grant.Subject(), grant.IsBot(), grant.Tenant()
-		target.Residency, refusal = grant.ResolveResidency(request.Residency)
+		refusal = target.ApplyGrant(grant, auth.Write, request.Residency)
 		refusal = cmp.Or(refusal, c.checkTenant(target.Tenant, admission.Read))
 	}
 	switch {
@@ -44,8 +45,8 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) {
 	case refusal != nil:
 		c.sendResponse(id, &protocol.Response{Error: refusal})
 	default:
-		c.startJob(id, func() *protocol.Response {
-			result, failure := c.config.Yjs.CompactDocument(context.Background(), target)
+		c.startJob(id, grant, target.DocumentID, func(ctx context.Context) *protocol.Response {
+			result, failure := c.config.Yjs.CompactDocument(ctx, target)
 			return &protocol.Response{Error: failure, SnapshotBytes: uint64(result.SnapshotBytes)}
 		})
 	}
@@ -56,7 +57,7 @@ func (c *connection) readUpload(size int64) error {
 	announced := c.upload
 	c.upload = nil
 	if announced.refusal == nil {
-		_, announced.refusal = c.config.Verifier.Authorize(announced.token, announced.target.DocumentID, auth.Write)
+		announced.grant, announced.refusal = c.config.Verifier.Authorize(announced.token, announced.target.DocumentID, auth.Write)
 	}
 	if size > maxUploadBytes {
 		announced.refusal = cmp.Or(announced.refusal, httpapi.ErrYjsUpdateTooLarge)
@@ -94,7 +95,12 @@ func (c *connection) omitUploadEcho(announced *announcedUpload) {
 
 // startUpdate stores update from a goroutine. Like an append, it outlasts its connection.
 func (c *connection) startUpdate(announced *announcedUpload, update []byte) {
-	if refusal := c.credits.take(len(update)); refusal != nil {
+	scope := auth.Scope{ID: announced.target.DocumentID}
+	refusal := c.config.Verifier.CheckRevocation(announced.grant, scope)
+	if refusal == nil {
+		refusal = c.credits.take(len(update))
+	}
+	if refusal != nil {
 		c.sendResponse(announced.id, &protocol.Response{Error: refusal})
 		return
 	}
@@ -106,7 +112,9 @@ func (c *connection) startUpdate(announced *announcedUpload, update []byte) {
 		var seq uint64
 		if failure == nil {
 			defer c.config.Gate.ReleaseEdit(len(update))
-			seq, failure = c.config.Yjs.StoreUpdate(context.Background(), announced.target, update)
+			ctx, stopWatch := c.config.Verifier.BindContext(context.Background(), announced.grant, scope)
+			defer stopWatch()
+			seq, failure = c.config.Yjs.StoreUpdate(ctx, announced.target, update)
 		}
 		notices.stop()
 		c.sendResponse(announced.id, &protocol.Response{Error: failure, Seq: &seq})

@@ -100,6 +100,9 @@ func (h *Handler) checkSnapshot(ctx context.Context, target *httpapi.Target, sna
 		return protocol.NewError(protocol.CodeSnapshotIncomplete, "the document keeps deleted content, and the snapshot lacks some; use gc: false")
 	case loaded.InvalidCount > 0 && !hasYjsEdit && !wire.HasYjsContent(loaded.source.Flags), !update.HasInsertions() && loaded.format != formatYjs:
 		return nil // The application may encode its edits differently from its snapshots.
+	case loaded.Content.IsMisrepresentedBy(update):
+		// Subscribers keep the content that they have under an ID, so no permission makes this a change that they would receive.
+		return protocol.NewError(protocol.CodeSnapshotIncomplete, "the snapshot has other content than the document under a Yjs ID, or lacks content that is not deleted")
 	}
 	// Y.mergeUpdates keeps deleted content, which later readers would receive with the snapshot.
 	if !loaded.Content.KeepsDeleted {

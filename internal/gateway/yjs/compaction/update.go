@@ -140,7 +140,7 @@ func (d *MergedDocument) checkUpdate(target httpapi.Target, update *yjs.Update) 
 		return d.checkDependencies(target, update)
 	}
 	if target.RequiresGCChoice && !d.Content.KeepsDeleted && update.IsStateWithDeletedContent() {
-		return protocol.NewError(protocol.CodeInvalidRequest, "the state has deleted content, as that of a Y.Doc with gc: false does; "+
+		return protocol.NewError(protocol.CodeInvalidRequest, "the state has deleted content, as that of a Y.Doc with gc: false or a merge of updates does; "+
 			"pass gc=false to keep it for Y.snapshot versions, or gc=true to discard it")
 	}
 	return nil
