@@ -59,7 +59,7 @@ func (c *Client) retryAttempts(ctx context.Context, documentID string, attempt a
 			lastError = err
 		}
 		// The end of the connection ends the delay: the next attempt goes to another node.
-		if !waitFor(ctx, getRetryDelay(failure, backoffCount), conn.ctx.Done()) {
+		if !waitFor(ctx, getRetryDelay(failure, backoffCount), conn.ctx.Done()) || !refusals.waitForNextToken(ctx) {
 			if err = joinLastError(ctx, lastError); isOutcomeUnknown {
 				err = markOutcomeUnknown(err)
 			}

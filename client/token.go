@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,8 +14,11 @@ import (
 )
 
 // maxTokenAttempts is how many tokens in a row may be refused with a code. A saved token is invalid
-// after a key rotation or a revocation. An application's cache may return an expired one for a few more seconds.
-var maxTokenAttempts = map[string]int{protocol.CodeTokenInvalid: 2, protocol.CodeTokenRevoked: 2, protocol.CodeTokenExpired: 5}
+// after a key rotation. An application's cache may return an expired one for a few more seconds.
+var maxTokenAttempts = map[string]int{protocol.CodeTokenInvalid: 2, protocol.CodeTokenExpired: 5}
+
+// revocationDelay exceeds the resolution of "iat", so the next token is issued later than a refused one.
+const revocationDelay = 1100 * time.Millisecond
 
 // credential is the token of a session.
 type credential struct {
@@ -30,12 +34,20 @@ type tokenRefusals struct {
 	disputingNode string
 	// isConfirmed is set once a second node has done so, which shows that the client's clock is wrong.
 	isConfirmed bool
+	// revokedCount counts the refusals with token_revoked, the last of which was of a token with the "iat" revokedIssueTime.
+	revokedCount     int
+	revokedIssueTime time.Time
+	// nextFetchAt is zero, or the earliest time at which Config.Token may be called again.
+	nextFetchAt time.Time
 }
 
 // handleRefusal reports whether to try again with a new token. It requires Client.mutex.
 func (r *tokenRefusals) handleRefusal(conn *connection, token string, failure *Error) (shouldRetry bool) {
 	if conn.client.config.Token == nil {
 		return false
+	}
+	if failure.Code == protocol.CodeTokenRevoked {
+		return r.handleRevocation(token)
 	}
 	// The first refusal may be of an old token whose key was removed.
 	if r.count > 0 && !r.isConfirmed && failure.Code == protocol.CodeTokenExpired && isUnexpired(token) {
@@ -48,6 +60,25 @@ func (r *tokenRefusals) handleRefusal(conn *connection, token string, failure *E
 	}
 	r.count++
 	return r.count < maxTokenAttempts[failure.Code]
+}
+
+// handleRevocation reports whether a further token may be issued after the revocation. The first new one may be from the
+// revocation's second, or dated back by its issuer. So a refusal is final only if "iat" has not advanced within revocationDelay.
+func (r *tokenRefusals) handleRevocation(token string) (shouldRetry bool) {
+	previous := r.revokedIssueTime
+	if issuedAt, _ := readClaims(token).GetIssuedAt(); issuedAt != nil {
+		r.revokedIssueTime = issuedAt.Time
+	}
+	if r.revokedCount++; r.revokedCount > 1 {
+		r.nextFetchAt = time.Now().Add(addJitter(revocationDelay))
+	}
+	return r.revokedCount <= 2 || r.revokedIssueTime.After(previous)
+}
+
+// waitForNextToken returns false if ctx ends before a new token may be fetched.
+func (r tokenRefusals) waitForNextToken(ctx context.Context) bool {
+	delay := time.Until(r.nextFetchAt)
+	return delay <= 0 || waitFor(ctx, delay, nil)
 }
 
 // isTokenRefusal reports whether failure, if it answers an Open, means that the node has not accepted that Open.
@@ -104,8 +135,12 @@ func (s *Session) fetchToken() {
 		return
 	}
 	s.fetchingToken = true
+	refusals := s.tokenRefusals
 	go func() {
 		ctx := s.client.ctx
+		if !refusals.waitForNextToken(ctx) {
+			return
+		}
 		for attempt := 0; !s.handleToken(s.client.config.Token(ctx, s.documentID)); attempt++ {
 			if !waitFor(ctx, getBackoff(attempt), nil) {
 				return
