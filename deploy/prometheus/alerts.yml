@@ -209,11 +209,13 @@ groups:
           runbook: docs/operations/runbooks.md#bivanearchivegap
 
       - alert: BivaneArchiveStopped
-        expr: bivane_archivers == 0 and max_over_time(bivane_archivers[1d]) > 0
+        expr: >-
+          bivane_archivers == 0 and max_over_time(bivane_archivers[1d]) > 0
+          or bivane_residency_archivers == 0 and max_over_time(bivane_residency_archivers[1d]) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The cluster has no archiver left, so nothing is archived."
+          summary: "An archive has no archiver left, so nothing is added to it."
           runbook: docs/operations/runbooks.md#bivanearchivestopped
 
       - alert: BivaneCertificateExpiring

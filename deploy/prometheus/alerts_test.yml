@@ -382,7 +382,20 @@ tests:
         exp_alerts:
           - exp_labels: { job: bivane, instance: a, severity: warning }
             exp_annotations:
-              summary: "The cluster has no archiver left, so nothing is archived."
+              summary: "An archive has no archiver left, so nothing is added to it."
+              runbook: docs/operations/runbooks.md#bivanearchivestopped
+
+  - interval: 1m
+    input_series:
+      - { series: 'bivane_residency_archivers{job="bivane", instance="a", residency="europe"}', values: "1x10 0x20" }
+      - { series: 'bivane_residency_archivers{job="bivane", instance="a", residency="india"}', values: "0x30" }
+    alert_rule_test:
+      - alertname: BivaneArchiveStopped
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: bivane, instance: a, residency: europe, severity: warning }
+            exp_annotations:
+              summary: "An archive has no archiver left, so nothing is added to it."
               runbook: docs/operations/runbooks.md#bivanearchivestopped
 
   - interval: 1m

@@ -55,6 +55,8 @@ type Statistics struct {
 	ArchiverCount int
 	Interval      time.Duration
 	IsDown        bool
+	// ResidencyArchiverCounts has the number of archivers of each label that this node knows.
+	ResidencyArchiverCounts map[string]int
 	// GapCount counts the uploads that found entries gone from the log before the archive had them.
 	GapCount uint64
 	// WrongBucketCount counts this archiver's buckets that lack their archive.
@@ -139,7 +141,11 @@ func (a *Archive) GetStatistics() Statistics {
 	statistics := a.statistics
 	statistics.Pending = a.dependencies.Duties.GetStatistics(wire.Duty_DUTY_ARCHIVE)
 	statistics.ArchiverCount = len(a.dependencies.Registry.getSet("").archivers)
-	for _, set := range a.dependencies.Registry.sets {
+	statistics.ResidencyArchiverCounts = map[string]int{}
+	for residency, set := range a.dependencies.Registry.sets {
+		if residency != "" {
+			statistics.ResidencyArchiverCounts[residency] = len(set.archivers)
+		}
 		statistics.Interval, statistics.IsDown = max(statistics.Interval, set.interval), statistics.IsDown || len(set.archivers) > 0 && set.isBlocked()
 	}
 	for _, own := range a.buckets {

@@ -27,11 +27,14 @@ type bucket struct {
 	timer     *host.Timer
 	// The last result of a check sets one of these to the ID that it looked for, and the other to 0.
 	verifiedID, missingID uint64
-	isChecking            bool
+	// markerSuffix is the low half of the IDs that this boot chooses, so a repeated attempt writes the same marker.
+	markerSuffix uint32
+	// hasFailed is set while the store answers the checks with errors.
+	isChecking, hasFailed bool
 }
 
 func newBucket(a *Archive, residency string, store host.ObjectStore) *bucket {
-	b := &bucket{archive: a, archivers: a.dependencies.Registry.getSet(residency), store: store}
+	b := &bucket{archive: a, archivers: a.dependencies.Registry.getSet(residency), store: store, markerSuffix: a.dependencies.Env.Random.Uint32()}
 	b.timer = a.dependencies.Env.Clock.NewTimer(b.checkMarker)
 	return b
 }
@@ -57,12 +60,15 @@ func (b *bucket) checkMarker() {
 		return
 	}
 	prefix := fmt.Sprintf("%smarker.%s.", object.FormatClusterPrefix(d.Membership.ClusterID()), b.archivers.residency)
-	mayReplace, nextID := archiveID == pendingArchiveID || b.isAbandoned(), (archiveID>>32+1)<<32|uint64(d.Env.Random.Uint32())
+	mayReplace, nextID := archiveID == pendingArchiveID || b.isAbandoned(), (archiveID>>32+1)<<32|uint64(b.markerSuffix)
 	foundID, err := archiveID, error(nil)
 	b.isChecking = true
 	d.Env.RunBlocking(func() {
 		if _, err = b.store.GetObjects([]string{formatMarkerKey(prefix, archiveID)}); errors.Is(err, host.ErrNoObject) && mayReplace {
 			foundID, err = createMarker(b.store, prefix, nextID)
+		}
+		if err == nil {
+			err = checkListed(b.store, formatMarkerKey(prefix, foundID))
 		}
 	}, func() {
 		b.isChecking = false
@@ -72,6 +78,8 @@ func (b *bucket) checkMarker() {
 
 func (b *bucket) handleCheck(archiveID, foundID uint64, err error) {
 	d, residency := b.archive.dependencies, b.archivers.residency
+	hadFailed := b.hasFailed
+	b.hasFailed = false
 	switch {
 	case err == nil:
 		if foundID != archiveID && archiveID != pendingArchiveID {
@@ -85,6 +93,9 @@ func (b *bucket) handleCheck(archiveID, foundID uint64, err error) {
 		}
 		b.verifiedID, b.missingID = 0, archiveID
 	default:
+		if b.hasFailed = true; !hadFailed {
+			d.Env.Logger.Error("this node cannot use its bucket of the archive", "residency", residency, "error", err)
+		}
 		b.archive.statistics.StoreErrorCount++
 		b.timer.Reset(retryInterval)
 		return
@@ -93,6 +104,19 @@ func (b *bucket) handleCheck(archiveID, foundID uint64, err error) {
 		b.timer.Reset(retryInterval)
 	}
 	b.archive.ReviewClusterState()
+}
+
+// checkListed finds a store that accepts objects which no restore could list, as one does whose endpoint already names the bucket.
+func checkListed(store host.ObjectStore, key string) error {
+	isListed := false
+	err := store.ScanKeys(key, "", func(listed string, _ host.StoredAtFunc) bool {
+		isListed = listed == key
+		return false
+	})
+	if err == nil && !isListed {
+		return fmt.Errorf("the bucket's listing omits the object %s: check that the endpoint does not name the bucket", key)
+	}
+	return err
 }
 
 func formatMarkerKey(prefix string, archiveID uint64) string {

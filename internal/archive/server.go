@@ -1,8 +1,6 @@
 package archive
 
 import (
-	"errors"
-
 	"github.com/bivane/fabric/internal/archive/history"
 	"github.com/bivane/fabric/internal/archive/object"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -18,8 +16,6 @@ const (
 	maxBackfillWriteCount = 128
 	// callBytes estimates the memory of a request to the store, and queryBytes that of the objects of a query.
 	callBytes, queryBytes = 32 << 10, 4 << 20
-	// probeName follows the cluster's prefix in the key of the object that a check writes.
-	probeName = "probe"
 )
 
 // Server runs the calls to an archiver.
@@ -59,11 +55,12 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 	*count++
 	var response *wire.Response
 	var storedBytes int
+	now := s.env.Clock.WallTime()
 	s.env.RunBlocking(func() {
 		if call.Query != nil {
 			response = history.AnswerQuery(target.store, clusterID, call.DocumentId, call.Query)
 		} else {
-			response, storedBytes = writeObject(target.store, clusterID, call)
+			response, storedBytes = writeObject(target.store, clusterID, call, now)
 		}
 	}, func() {
 		*count--
@@ -81,25 +78,4 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 func (s *Server) admitCall(class admission.Class, sizeBytes int) bool {
 	_, isAdmitted := s.env.Admission.Admit(class, sizeBytes)
 	return isAdmitted
-}
-
-func writeObject(store host.ObjectStore, clusterID uint64, call *wire.ArchiveCall) (response *wire.Response, storedBytes int) {
-	key, data := object.FormatClusterPrefix(clusterID)+probeName, []byte(nil)
-	if call.Name != nil {
-		name, err := object.DescribeSegment(call.Name, call.Object.Entries)
-		if err != nil {
-			return wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "%v", err), 0
-		}
-		key, data = object.FormatDocumentPrefix(clusterID, call.DocumentId)+object.FormatName(name), object.Encode(call.Object)
-		// A repeated upload has the same content. That of a stolen node must change neither the object nor its time.
-		if _, err := store.GetObjects([]string{key}); err == nil {
-			return &wire.Response{}, 0
-		} else if !errors.Is(err, host.ErrNoObject) {
-			return wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the archive cannot be read: %v", err), 0
-		}
-	}
-	if err := store.PutObject(key, data); err != nil {
-		return wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the archive cannot be written: %v", err), 0
-	}
-	return &wire.Response{}, len(data)
 }

@@ -103,7 +103,8 @@ func (s *sweeper) sweepBatch() {
 		})
 	}, func() {
 		if err != nil {
-			s.handleFailure(err)
+			s.reportFailure(err)
+			s.schedulePass(min(s.interval, maxBootDelay))
 			return
 		}
 		// A revival may have superseded a deletion, so the home shard has the last word on the only copy.
@@ -123,15 +124,16 @@ func (s *sweeper) deleteObjects(deletions []deletion, nextCursor string) {
 	var err error
 	s.Env.RunBlocking(func() {
 		for _, next := range deletions {
-			if err = next.listing.DeleteObjects(next.names); err != nil {
-				return
+			// One object that the bucket holds must not keep other documents from being erased.
+			if deletionError := next.listing.DeleteObjects(next.names); deletionError != nil {
+				err = deletionError
+			} else {
+				deletedCount += uint64(len(next.names))
 			}
-			deletedCount += uint64(len(next.names))
 		}
 	}, func() {
 		if s.statistics.DeletedObjectCount += deletedCount; err != nil {
-			s.handleFailure(err)
-			return
+			s.reportFailure(err)
 		}
 		if s.Env.Disk.Set(disk.TableNode.Key(sweepCursorName+s.archivers.residency), []byte(nextCursor)); nextCursor == "" {
 			s.schedulePass(s.interval)
@@ -141,8 +143,7 @@ func (s *sweeper) deleteObjects(deletions []deletion, nextCursor string) {
 	})
 }
 
-func (s *sweeper) handleFailure(err error) {
+func (s *sweeper) reportFailure(err error) {
 	s.statistics.StoreErrorCount++
 	s.Env.Logger.Warn("the expiry of the archive's objects has failed, and continues later", "error", err)
-	s.schedulePass(min(s.interval, maxBootDelay))
 }

@@ -8,7 +8,7 @@ import (
 // ErrNoObject is wrapped by the error for a key that an ObjectStore lacks.
 var ErrNoObject = errors.New("no such object")
 
-// StoredAtFunc returns the time of an object's last write, by its store's clock. It may block.
+// StoredAtFunc returns the time of an object's last write, by its store's clock and rounded up. It may block.
 type StoredAtFunc func() time.Time
 
 // ObjectStore holds the objects of the archive. Its methods block, and are safe for concurrent use, so the event loop

@@ -56,7 +56,7 @@ func (c Collector) Describe(descriptions chan<- *prometheus.Desc) {
 // listEveryMetric returns the metrics of an empty fabric.
 func (c Collector) listEveryMetric() (list metricList) {
 	list.addLoadMetrics(c.Loop.Admission())
-	list.addSnapshotMetrics(snapshot{})
+	list.addSnapshotMetrics(snapshot{archive: archive.Statistics{ResidencyArchiverCounts: map[string]int{"": 0}}})
 	list.addHealthMetrics(health{})
 	return list
 }

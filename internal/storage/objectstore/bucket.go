@@ -4,29 +4,29 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"os"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/middleware"
 
 	"github.com/bivane/fabric/internal/host"
 )
 
 const (
-	// requestTimeout includes the retries of the SDK.
-	requestTimeout = 20 * time.Second
+	// requestTimeout ends a request to a congested bucket. Any other failure ends it much sooner.
+	requestTimeout = 10 * time.Minute
 	// maxPrefixBytes leaves room for the longest key of the archive in S3's limit of 1,024 bytes.
-	maxPrefixBytes     = 64
-	maxIdleConnections = 256
+	maxPrefixBytes = 64
 )
 
 // bucket is the part of an S3 bucket whose keys start with prefix.
@@ -37,7 +37,7 @@ type bucket struct {
 }
 
 // openBucket takes s3://BUCKET/PREFIX?region=REGION&endpoint=URL&use_path_style=BOOLEAN.
-func openBucket(ctx context.Context, parsed *url.URL) (*bucket, error) {
+func openBucket(ctx context.Context, parsed *url.URL, requests *transport) (*bucket, error) {
 	query, err := url.ParseQuery(parsed.RawQuery)
 	if err != nil {
 		return nil, errors.New("the query of the URL is malformed")
@@ -72,9 +72,7 @@ func openBucket(ctx context.Context, parsed *url.URL) (*bucket, error) {
 	options := s3.Options{
 		Region: cmp.Or(region, "us-east-1"), UsePathStyle: pathStyle == "true" || pathStyle == "" && endpoint != "",
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
-		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
-			transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
-		}),
+		HTTPClient:  requests, Retryer: requests.newRetryer(), APIOptions: []func(*middleware.Stack) error{omitAcceptEncoding},
 		// Each object has a checksum of its own, and not every compatible server knows those of the SDK.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 	}
@@ -84,11 +82,21 @@ func openBucket(ctx context.Context, parsed *url.URL) (*bucket, error) {
 	return &bucket{ctx: ctx, client: s3.New(options), name: parsed.Host, prefix: prefix}, nil
 }
 
+// omitAcceptEncoding keeps that header out of the signature. Google Cloud Storage changes it before it verifies one.
+func omitAcceptEncoding(stack *middleware.Stack) error {
+	_, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	return err
+}
+
 // PutObject implements host.ObjectStore.
 func (b *bucket) PutObject(key string, data []byte) error {
 	ctx, cancel := context.WithTimeout(b.ctx, requestTimeout)
 	defer cancel()
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: new(b.prefix + key), Body: bytes.NewReader(data)})
+	// A bucket with Object Lock requires a checksum, and every compatible server knows this one.
+	checksum := md5.Sum(data)
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &b.name, Key: new(b.prefix + key), Body: bytes.NewReader(data), ContentMD5: new(base64.StdEncoding.EncodeToString(checksum[:])),
+	})
 	return err
 }
 
@@ -116,19 +124,43 @@ func (b *bucket) ScanKeys(prefix, afterKey string, visit func(string, host.Store
 	if afterKey != "" {
 		input.StartAfter = new(b.prefix + afterKey)
 	}
+	lastKey := aws.ToString(input.StartAfter)
 	for pages := s3.NewListObjectsV2Paginator(b.client, input); pages.HasMorePages(); {
 		ctx, cancel := context.WithTimeout(b.ctx, requestTimeout)
 		page, err := pages.NextPage(ctx)
 		if cancel(); err != nil {
 			return err
 		}
+		if lastKey, err = checkPage(page, *input.Prefix, lastKey); err != nil {
+			return fmt.Errorf("the listing of the prefix %q is not a valid ListObjectsV2 response: %w", *input.Prefix, err)
+		}
 		for _, listed := range page.Contents {
-			if !visit(strings.TrimPrefix(*listed.Key, b.prefix), func() time.Time { return aws.ToTime(listed.LastModified) }) {
+			// S3 lists whole seconds, so this is the latest time at which it may have stored the object.
+			storedAt := listed.LastModified.Truncate(time.Second).Add(time.Second - 1)
+			if !visit(strings.TrimPrefix(*listed.Key, b.prefix), func() time.Time { return storedAt }) {
 				return nil
 			}
 		}
 	}
 	return nil
+}
+
+// checkPage refuses a page that could hide keys. The SDK takes any such page for the end of the listing.
+func checkPage(page *s3.ListObjectsV2Output, prefix, afterKey string) (lastKey string, err error) {
+	switch {
+	case page.IsTruncated == nil:
+		return "", errors.New("it lacks IsTruncated")
+	case *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "":
+		return "", errors.New("it is truncated, and lacks NextContinuationToken")
+	}
+	for _, listed := range page.Contents {
+		key := aws.ToString(listed.Key)
+		if key <= afterKey || !strings.HasPrefix(key, prefix) || listed.LastModified == nil {
+			return "", fmt.Errorf("the key %q does not follow %q, or lacks the prefix or LastModified", key, afterKey)
+		}
+		afterKey = key
+	}
+	return afterKey, nil
 }
 
 // DeleteObjects implements host.ObjectStore.

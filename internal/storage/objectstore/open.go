@@ -26,7 +26,7 @@ func Open(ctx context.Context, rawURL string) (host.ObjectStore, error) {
 	case parsed.User != nil:
 		return nil, errors.New("the URL must have no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	case parsed.Scheme == "s3":
-		return openBucket(ctx, parsed)
+		return openBucket(ctx, parsed, newTransport())
 	case parsed.Scheme != "file":
 		return nil, fmt.Errorf("the URL has the scheme %q, and must start with s3:// or file://", parsed.Scheme)
 	case parsed.Host != "" || !filepath.IsAbs(parsed.Path) || parsed.RawQuery != "" || parsed.Fragment != "":

@@ -23,6 +23,12 @@ type ObjectFaults struct {
 	// A slow call starts after up to MaxDelay, which may exceed its caller's timeout.
 	Slow     float64
 	MaxDelay time.Duration
+	// IsLocked, unless it is nil, selects the keys whose objects cannot be replaced or deleted.
+	IsLocked func(key string) bool
+	// FallbackPage, unless it is nil, is the result of each read, while each write succeeds without an effect.
+	FallbackPage []byte
+	// HidesKeys makes each listing empty.
+	HidesKeys bool
 }
 
 // ObjectStore implements host.ObjectStore in memory.
@@ -61,12 +67,20 @@ func (s *ObjectStore) drawFault(probability float64) error {
 	return nil
 }
 
+// checkChange returns the fault of a write or a deletion of key.
+func (s *ObjectStore) checkChange(key string) error {
+	if _, exists := s.objects.Get(key); exists && s.Faults.IsLocked != nil && s.Faults.IsLocked(key) {
+		return errObjectStoreFault
+	}
+	return s.drawFault(s.Faults.Lost)
+}
+
 // ListKeys returns every key, whatever the faults.
 func (s *ObjectStore) ListKeys() []string { return s.objects.Keys() }
 
 // PutObject implements host.ObjectStore.
 func (s *ObjectStore) PutObject(key string, data []byte) error {
-	if err := s.drawFault(s.Faults.Lost); err != nil {
+	if err := s.checkChange(key); err != nil || s.Faults.FallbackPage != nil {
 		return err
 	}
 	s.objects.Set(key, storedObject{data, calendarStart.Add(s.world.now)})
@@ -77,7 +91,9 @@ func (s *ObjectStore) PutObject(key string, data []byte) error {
 func (s *ObjectStore) GetObjects(keys []string) (objects [][]byte, err error) {
 	for _, key := range keys {
 		stored, found := s.objects.Get(key)
-		if !found {
+		if s.Faults.FallbackPage != nil {
+			stored.data = s.Faults.FallbackPage
+		} else if !found {
 			return nil, fmt.Errorf("%w: %s", host.ErrNoObject, key)
 		}
 		s.ReadCount++
@@ -88,7 +104,7 @@ func (s *ObjectStore) GetObjects(keys []string) (objects [][]byte, err error) {
 
 // ScanKeys implements host.ObjectStore.
 func (s *ObjectStore) ScanKeys(prefix, afterKey string, visit func(string, host.StoredAtFunc) bool) error {
-	if err := s.drawFault(s.Faults.Lost); err != nil {
+	if err := s.drawFault(s.Faults.Lost); err != nil || s.Faults.HidesKeys {
 		return err
 	}
 	s.objects.Ascend(max(prefix, afterKey+"\x00"), func(key string, stored storedObject) bool {
@@ -100,7 +116,7 @@ func (s *ObjectStore) ScanKeys(prefix, afterKey string, visit func(string, host.
 // DeleteObjects implements host.ObjectStore. It may fail after any of the keys.
 func (s *ObjectStore) DeleteObjects(keys []string) error {
 	for _, key := range keys {
-		if err := s.drawFault(s.Faults.Lost); err != nil {
+		if err := s.checkChange(key); err != nil {
 			return err
 		}
 		s.objects.Delete(key)
