@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -18,6 +19,8 @@ const (
 	linkCheckTimeout = coVoterProbeTimeout / 2
 	// linkCheckDelay lets the requests that one status query causes share a few rounds of probes.
 	linkCheckDelay = 50 * time.Millisecond
+	// diskCheckName never has a value in disk.TableNode. Deleting it gives a sync something to write.
+	diskCheckName = "disk-check"
 )
 
 // verifiedCensus is a census whose co-voters have been probed.
@@ -30,7 +33,8 @@ type verifiedCensus struct {
 // A census reads link state, which would otherwise show a silent failure only after a missed keepalive.
 func (m *Manager) verifyCensus(getCensus func(func(repair.Census)), probe *wire.OperatorRequest, done func(verifiedCensus)) {
 	getCensus(func(first repair.Census) {
-		var peers []*link.Peer
+		// The node's own answer shows a hung disk in this status already.
+		peers := []*link.Peer{m.Links.Self()}
 		for _, name := range slices.Sorted(maps.Keys(first.CoVoters)) {
 			peers = append(peers, first.CoVoters[name].Peer)
 		}
@@ -48,7 +52,8 @@ func (m *Manager) verifyCensus(getCensus func(func(repair.Census)), probe *wire.
 	})
 }
 
-// checkLinks probes the peers that share a group with this node, and announces those that it suspects.
+// checkLinks probes the peers that share a group with this node, and announces those that it suspects. It ends only after a sync,
+// because nothing else shows that the disk of an idle node has hung.
 func (m *Manager) checkLinks(done func()) {
 	m.linkCheckWaiters = append(m.linkCheckWaiters, done)
 	if len(m.linkCheckWaiters) > 1 {
@@ -62,8 +67,9 @@ func (m *Manager) checkLinks(done func()) {
 		})
 		m.probePeers(peers, &wire.OperatorRequest{}, linkCheckTimeout, func(map[*link.Peer]bool) {
 			m.Repairer.Recovery.AnnounceSuspicions()
+			m.Env.Disk.Delete(disk.TableNode.Key(diskCheckName))
 			for _, done := range waiters {
-				done()
+				m.Env.Disk.AfterSync(done)
 			}
 		})
 	})

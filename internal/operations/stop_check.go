@@ -37,7 +37,10 @@ func checkStop(selection StopSelection, status *wire.ClusterStatus, dependencies
 	if err != nil {
 		return nil, err
 	}
-	check := &wire.StopCheck{}
+	check, spaceHint := &wire.StopCheck{}, ""
+	if index := slices.IndexFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.State == StateFull && selected[node.Name] == nil }); index >= 0 {
+		spaceHint = fmt.Sprintf(", which may be because node %q is full", status.Nodes[index].Name)
+	}
 	for _, node := range status.Nodes {
 		if selected[node.Name] == nil {
 			continue
@@ -45,7 +48,7 @@ func checkStop(selection StopSelection, status *wire.ClusterStatus, dependencies
 		check.Nodes = append(check.Nodes, node.Name)
 		switch isReachable := node.State != StateUnreachable; {
 		case isReachable && !node.SafeToStop:
-			check.Reasons = append(check.Reasons, fmt.Sprintf("a split needs node %q for its quorum", node.Name))
+			check.Reasons = append(check.Reasons, fmt.Sprintf("a split needs node %q for its quorum%s", node.Name, spaceHint))
 		case !isReachable && status.UnavailableSplits > 0:
 			check.Reasons = append(check.Reasons, fmt.Sprintf(
 				"node %q did not report, and %d splits have no quorum among the nodes that did", node.Name, status.UnavailableSplits))

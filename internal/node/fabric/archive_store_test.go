@@ -64,8 +64,15 @@ func TestUnlistableBucketIsDownAndLogged(t *testing.T) {
 func TestLockedObjectDoesNotStopTheExpiryOfOtherDocuments(t *testing.T) {
 	const retention = 2 * time.Minute
 	c := newArchivingCluster(t, retention)
-	c.Objects.Faults.IsLocked = func(key string) bool { return strings.Contains(key, "/a-locked!/") }
-	for _, id := range []string{"a-locked", documentID} {
+	// The first segment that a pass deletes is the locked one.
+	var lockedKey string
+	c.Objects.Faults.IsLocked = func(key string) bool {
+		if lockedKey == "" && strings.HasSuffix(key, ".segment") {
+			lockedKey = key
+		}
+		return key == lockedKey
+	}
+	for _, id := range []string{"first", "second"} {
 		for _, request := range []*wire.Request{
 			newAppendRequest(newAppend(1, "a")), newDeleteRequest(),
 		} {
@@ -73,9 +80,13 @@ func TestLockedObjectDoesNotStopTheExpiryOfOtherDocuments(t *testing.T) {
 			c.RunFor(archiveInterval + time.Second)
 		}
 	}
-	require.Positive(t, c.countObjects(".segment"))
+	hasSegment := func(id string) bool {
+		return slices.ContainsFunc(c.Objects.ListKeys(), func(key string) bool { return strings.Contains(key, "/"+id+"!/") && strings.HasSuffix(key, ".segment") })
+	}
+	require.True(t, hasSegment("first") && hasSegment("second"))
 	c.RunFor(retention + time.Minute)
-	require.Zero(t, c.countObjects(".segment"))
+	require.Contains(t, lockedKey, "/first!/")
+	require.False(t, hasSegment("second"))
 }
 
 func TestEndOfTheArchiveOfALabelIsCounted(t *testing.T) {

@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/operations"
 )
 
@@ -146,4 +148,42 @@ func TestSafeToStopShowsTheEndOfARefillWhileAFailureDomainIsMissing(t *testing.T
 	c.RunFor(10 * time.Second)
 	c.appendEdits(0, editCount+1, "last")
 	require.Equal(t, []string{edits[editCount-1], "last"}, c.readEdits(0, editCount-1))
+}
+
+func TestNodeIsSafeToStopOnlyIfTheOthersHaveTheSpaceForEveryWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		pressures [3]host.DiskPressure
+		expected  [3]bool
+	}{
+		"a low disk that takes every write": {[3]host.DiskPressure{1, 0, 0}, [3]bool{true, true, true}},
+		"a disk that takes no large write":  {[3]host.DiskPressure{host.GetGrowthLimit(1<<20) + 1, 0, 0}, [3]bool{true, false, false}},
+		"an exhausted disk":                 {[3]host.DiskPressure{host.PressureExhausted, 0, 0}, [3]bool{true, false, false}},
+		"two exhausted disks":               {[3]host.DiskPressure{host.PressureExhausted, host.PressureExhausted, 0}, [3]bool{true, true, true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.appendEdits(0, 1, "a")
+			holders := c.listHolders()
+			// The links close, so only the probes of the status bring the pressures.
+			c.RunFor(10 * time.Minute)
+			for index, holder := range holders {
+				testbed.SetDiskPressure(holder, test.pressures[index])
+			}
+			status := c.collectStatus()
+			for index, holder := range holders {
+				require.Equal(t, test.expected[index], findNodeStatus(status, holder.Self.Name).SafeToStop, "holder %d", index)
+			}
+		})
+	}
+}
+
+func TestStatusDetectsAHungDiskOfAnIdleCoVoter(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "a")
+	holders := c.listHolders()
+	c.RunFor(10 * time.Minute)
+	holders[0].Disk.SetHung(true)
+	status := c.collectStatus()
+	require.Equal(t, operations.StateDiskStalled, findNodeStatus(status, holders[0].Self.Name).State)
+	require.False(t, findNodeStatus(status, holders[1].Self.Name).SafeToStop)
 }

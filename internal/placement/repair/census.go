@@ -6,6 +6,7 @@ import (
 	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -15,7 +16,7 @@ type Census struct {
 	Splits, UnderReplicatedSplits, UnavailableSplits, RestoringDocuments int
 	// BlockedReplicas have restarted and wait for a voter that is down, or for their home shard (I8).
 	BlockedReplicas int
-	// AtRiskGroups would be unavailable while or after this node restarts.
+	// AtRiskGroups would be unavailable, or refuse more writes, while or after this node restarts.
 	AtRiskGroups int
 	// CoVoters holds, by name, the other nodes whose voters were counted as available.
 	CoVoters        map[string]CoVoter
@@ -27,14 +28,16 @@ type Census struct {
 type CoVoter struct {
 	Peer *link.Peer
 	// IsServing is true if AtRiskGroups has counted one of its voters toward a quorum.
-	IsServing bool
+	IsServing    bool
+	diskPressure host.DiskPressure
 }
 
-// IsCensusOutdated reports whether a co-voter has failed, restarted, lost a link or been removed since census counted it.
+// IsCensusOutdated reports whether a co-voter has failed, restarted, lost a link, changed its disk pressure or been removed since census counted it.
 func (r *Repairer) IsCensusOutdated(census Census) bool {
 	for _, voter := range census.CoVoters {
 		peer := voter.Peer
-		if !peer.IsAvailable() || r.Membership.IsLost(peer.Node()) || voter.IsServing && (peer.IsRecovering() || r.Recovery.IsUnverified(peer)) {
+		if !peer.IsAvailable() || r.Membership.IsLost(peer.Node()) || voter.IsServing && (peer.IsRecovering() || r.Recovery.IsUnverified(peer)) ||
+			peer.GetDiskPressure() != voter.diskPressure {
 			return true
 		}
 	}
@@ -129,16 +132,18 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 		health := getHealth(member)
 		worst = min(worst, health)
 		if name := member.Node.Name; health > memberDiskStalled && member.ReplicaId != state.ReplicaId && !c.census.CoVoters[name].IsServing {
-			c.census.CoVoters[name] = CoVoter{Peer: r.Links.GetPeer(member.Node), IsServing: isServing(member, memberHealthy)}
+			peer := r.Links.GetPeer(member.Node)
+			c.census.CoVoters[name] = CoVoter{Peer: peer, IsServing: isServing(member, memberHealthy), diskPressure: peer.GetDiskPressure()}
 		}
 	}
 	isBlocked := r.Recovery.IsBlocked(key, state)
 	if isBlocked {
 		c.census.BlockedReplicas++
 	}
-	if !r.Recovery.HasConnectedQuorum(configuration, func(member *wire.Member) bool {
+	isOtherServing := func(member *wire.Member) bool {
 		return member.ReplicaId != state.ReplicaId && isServing(member, memberHealthy)
-	}) {
+	}
+	if !r.Recovery.HasConnectedQuorum(configuration, isOtherServing) || r.needsOwnSpace(key, configuration, state.ReplicaId, isOtherServing) {
 		c.census.AtRiskGroups++
 	}
 	r.addToInventory(&c.census.Inventory, key, state)
