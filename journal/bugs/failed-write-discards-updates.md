@@ -15,7 +15,7 @@ That raced with the reader, which had not yet reached the last messages. They ha
 ## Fix
 
 On a connection with `DrainsInput`, a failed write ends only the output. The reader continues to the end of the input, for up to a second, and the connection then hands its updates over as any other does.
-A write that times out still closes the socket. The same workload lost 0 of 300 updates in each of three runs.
+[A write that times out](close-code-without-proof.md) does the same. The same workload lost 0 of 300 updates in each of three runs.
 
 What the client's own kernel has not sent when it resets the connection never reaches a node.
 

@@ -6,6 +6,9 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -40,6 +43,8 @@ type session struct {
 	openedSeq uint64
 	// isOpening is set from the admission of the Open until its answer, and its merged page if it gets one. Any goroutine may clear it.
 	isOpening atomic.Bool
+	// vectorMemory, which may be nil, covers catchUp.vector while isOpening is set.
+	vectorMemory *capacity.Reservation
 	// refusal, unless it is nil, answered the last Append, whose edits ended before refusedEnd.
 	refusal    *protocol.Error
 	refusedEnd uint64
@@ -80,7 +85,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 		s.sendClosed(failure)
 		return
 	}
-	if refusal := s.admitOpen(open.Editor && open.GetHasEdits()); refusal != nil {
+	if refusal := s.admitOpen(open.Editor && open.GetHasEdits(), vector); refusal != nil {
 		s.stopWatch()
 		s.sendClosed(refusal)
 		return
@@ -113,7 +118,7 @@ func (c *connection) handleOpen(id uint32, open *protocol.Open) {
 	}
 }
 
-func (s *session) admitOpen(hasEdits bool) *protocol.Error {
+func (s *session) admitOpen(hasEdits bool, vector yjs.StateVector) (refusal *protocol.Error) {
 	class := admission.Read
 	if hasEdits {
 		class = admission.Edit
@@ -122,13 +127,20 @@ func (s *session) admitOpen(hasEdits bool) *protocol.Error {
 	if refusal := s.connection.checkTenant(s.tenant, class); refusal != nil {
 		return refusal
 	}
-	return s.connection.config.Gate.AdmitOpen(openBytes, hasEdits)
+	if s.vectorMemory, refusal = yprotocol.ReserveVector(s.connection.config.Gate, vector); refusal != nil {
+		return refusal
+	}
+	if refusal = s.connection.config.Gate.AdmitOpen(openBytes, hasEdits); refusal != nil {
+		s.vectorMemory.Release()
+	}
+	return refusal
 }
 
 // finishOpen runs when the Open has its answer, on any goroutine.
 func (s *session) finishOpen() {
 	if s.isOpening.CompareAndSwap(true, false) {
 		s.connection.config.Gate.Release(admission.Read, openBytes)
+		s.vectorMemory.Release()
 		s.connection.busy.awaitedCount.Add(-1)
 	}
 }

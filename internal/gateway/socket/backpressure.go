@@ -51,13 +51,13 @@ func (c *Conn) HasBacklog() bool {
 	return c.writing && c.queuedBytes >= reservationBytes*int(max(1, c.sessionCount.Load()))
 }
 
-// WaitForDrain returns when the connection is not congested, or is closed.
+// WaitForDrain returns when the connection is not congested, or InputContext has ended.
 func (c *Conn) WaitForDrain() {
 	if drained := c.getDrainSignal(); drained != nil {
 		c.waitWithHeartbeat(func() {
 			select {
 			case <-drained:
-			case <-c.ctx.Done():
+			case <-c.InputContext().Done():
 			}
 		})
 	}

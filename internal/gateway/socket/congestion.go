@@ -27,7 +27,11 @@ func (c *Conn) enqueueFrame(opCode ws.OpCode, parts [][]byte) bool {
 		c.addToQueue(ws.OpClose, [][]byte{ws.NewCloseFrameBody(CloseTryAgainLater, protocol.CodeOverloaded)})
 		c.closing = true
 		c.startWriter()
-		c.cancel()
+		if c.options.DrainsInput {
+			c.EndInput()
+		} else {
+			c.cancel()
+		}
 		return false
 	}
 	isSlowConsumer := c.queuedBytes > congestedBytes
@@ -35,7 +39,7 @@ func (c *Conn) enqueueFrame(opCode ws.OpCode, parts [][]byte) bool {
 	if !hadRoom && isSlowConsumer {
 		c.closing = true
 		c.hub.slowConsumerCount.Add(1)
-		go c.closeSocket()
+		go c.abandonOutput()
 		return false
 	}
 	if !hadRoom || c.queuedBytes > congestedBytes {

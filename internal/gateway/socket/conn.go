@@ -52,6 +52,7 @@ type Conn struct {
 	terminateOnce sync.Once
 	// endedCount counts the ends of the input and of the output.
 	endedCount                     atomic.Int32
+	isOutputAbandoned              atomic.Bool
 	endOutputOnce, limitUnsentOnce sync.Once
 
 	unfinished   *semaphore.Weighted
@@ -116,7 +117,7 @@ func (c *Conn) EndInput() { c.cancelInput() }
 
 // DrainInput is EndInput, and lets a reader that was blocked read what its client has sent. That client may have left.
 func (c *Conn) DrainInput() {
-	isDrained := c.reader.isIdle.Load()
+	isDrained := c.reader.isIdle.Load() && readSocket(c.output.Stream, readUnreadBytes) == 0
 	c.EndInput()
 	for deadline := time.Now().Add(drainTimeout); !isDrained && c.ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(drainSilence / 50)
@@ -156,9 +157,30 @@ func (c *Conn) shutDown(ctx context.Context) {
 	c.terminated.Wait()
 }
 
-// endOutput follows the close frame or a failed write. The socket closes when the client has closed its side, or after lingerTimeout.
+// abandonOutput ends a connection whose client will not read a close frame. With Options.DrainsInput, the Receiver still
+// gets the messages that have arrived: a client that exits resets its connection, or stops reading, with its last ones unread.
+func (c *Conn) abandonOutput() {
+	c.isOutputAbandoned.Store(true)
+	if !c.options.DrainsInput {
+		c.closeSocket()
+		return
+	}
+	c.mutex.Lock()
+	c.closing = true
+	c.mutex.Unlock()
+	c.EndInput()
+	c.endOutputOnce.Do(c.endOutput)
+}
+
+// endOutput follows the close frame or abandonOutput. The socket closes when the client has closed its side, or after
+// lingerTimeout and a DrainInput.
 func (c *Conn) endOutput() {
-	time.AfterFunc(lingerTimeout, c.closeSocket)
+	time.AfterFunc(lingerTimeout, func() {
+		if c.options.DrainsInput {
+			c.DrainInput()
+		}
+		c.closeSocket()
+	})
 	if stream, ok := c.stream.(interface{ CloseWrite() error }); ok {
 		_ = stream.CloseWrite() // After a failure the read fails too.
 	}

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"time"
@@ -16,6 +17,8 @@ import (
 var (
 	// ErrMessageTooLarge reports a message above the reader's limit.
 	ErrMessageTooLarge = upload.ErrTooLarge
+	// ErrClientClosed reports the client's close frame. It is the only end of the input that proves that no message is unread.
+	ErrClientClosed = fmt.Errorf("the client has sent a close frame: %w", net.ErrClosed)
 	// errTextMessage reports a text message. Like every WebSocket violation, it is a ws.ProtocolError.
 	errTextMessage = ws.ProtocolError("text messages are not allowed")
 )
@@ -174,7 +177,7 @@ func (c *Conn) handleControlFrame(header ws.Header, frame io.Reader) error {
 		if !c.options.DrainsInput {
 			c.Close(CloseNormal, "")
 		}
-		return net.ErrClosed
+		return ErrClientClosed
 	}
 	return nil
 }

@@ -163,7 +163,8 @@ func (s *inputSource) Read(buffer []byte) (int, error) {
 		r.early = r.early[count:]
 		return count, nil
 	}
-	for r.early = nil; ; {
+	r.early = nil
+	for hasTimedOut := false; ; {
 		r.hasEvent.Store(false)
 		count, err := s.stream.Read(buffer)
 		switch {
@@ -173,8 +174,12 @@ func (s *inputSource) Read(buffer []byte) (int, error) {
 			return count, nil
 		case r.isBetweenFrames:
 			return 0, errNoInput
-		case !r.waitForEvent():
+		case hasTimedOut:
 			return 0, os.ErrDeadlineExceeded
+		case !r.waitForEvent():
+			// After a pause of the process, the timer may precede the event for input that has arrived in time.
+			hasTimedOut = true
+			s.output.markReadable(false)
 		}
 	}
 }
@@ -216,7 +221,7 @@ func (c *Conn) checkSilence() {
 		nextAt = heardAt + idleTimeout
 	case c.writing: // A ping would wait behind a download, which has its own timeout.
 	case c.pingedAt > heardAt:
-		go c.closeSocket()
+		go c.abandonOutput()
 	default:
 		c.pingedAt = now
 		c.enqueueFrame(ws.OpPing, [][]byte{nil})

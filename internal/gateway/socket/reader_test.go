@@ -125,3 +125,21 @@ func TestFailedWriteKeepsTheUnreadMessagesOfAConnectionThatDrainsInput(t *testin
 		})
 	}
 }
+
+func TestTimedOutWriteKeepsTheUnreadMessagesOfAConnectionThatDrainsInput(t *testing.T) {
+	hub := NewHub(Limits{}, capacitytest.NewLoop().Gate, nil)
+	conns, clients := connectClientsWithOptions(t, hub, 1, Options{DrainsInput: true})
+	conn, expected := conns[0], [][]byte{newPayload(1), newPayload(2)}
+	for _, payload := range expected {
+		require.NoError(t, wsutil.WriteClientBinary(clients[0], payload))
+	}
+	hub.limits.WriteTimeout = 50 * time.Millisecond
+	conn.Send(make([]byte, 32<<20))
+	<-conn.InputContext().Done()
+
+	receiver := &collectingReceiver{conn: conn, result: make(chan [][]byte, 1)}
+	conn.Serve(receiver)
+	require.Equal(t, expected, <-receiver.result)
+	conn.terminated.Wait()
+	require.EqualValues(t, 1, hub.Statistics().SlowConsumerCount)
+}

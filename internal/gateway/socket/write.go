@@ -181,20 +181,11 @@ func (c *Conn) runWriter() {
 }
 
 func (c *Conn) handleWriteResult(err error) {
-	switch {
-	case err == nil:
-	case errors.Is(err, os.ErrDeadlineExceeded):
+	if errors.Is(err, os.ErrDeadlineExceeded) && !c.isOutputAbandoned.Load() {
 		c.hub.slowConsumerCount.Add(1)
-		c.closeSocket()
-	case c.options.DrainsInput:
-		// A client that exits resets its connection, and its last messages may still be unread.
-		c.mutex.Lock()
-		c.closing = true
-		c.mutex.Unlock()
-		c.EndInput()
-		c.endOutputOnce.Do(c.endOutput)
-	default:
-		c.closeSocket()
+	}
+	if err != nil {
+		c.abandonOutput()
 	}
 }
 

@@ -227,6 +227,11 @@ func (c *client) expectClose(expectedCode websocket.StatusCode, expectedReason s
 	require.Contains(c.t, closed.Reason, expectedReason)
 }
 
+// expectUnconfirmedClose sends a close frame, whose answer must not be 1000.
+func (c *client) expectUnconfirmedClose(expectedCode websocket.StatusCode) {
+	require.Equal(c.t, expectedCode, websocket.CloseStatus(c.socket.Close(websocket.StatusNormalClosure, "")))
+}
+
 func (c *client) closeSocket() {
 	require.NoError(c.t, c.socket.Close(websocket.StatusNormalClosure, ""))
 }

@@ -332,7 +332,10 @@ func TestChangesWithoutDiskSpaceAreNotEvicted(t *testing.T) {
 	changes := [][]byte{encodeInsertion(2, 0, text), encodeInsertion(3, 0, text)}
 	f.store.FailAfter(0)
 	for _, change := range changes {
-		f.sendAndLeave(yjs.StateVector{1: 4}, change)
+		author := f.dialClient()
+		author.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 4}.Encode())
+		author.sendMessage(yjs.MessageUpdate, change)
+		author.expectUnconfirmedClose(websocket.StatusTryAgainLater)
 	}
 	f.waitForRooms()
 	require.Greater(t, loop.GetReservedBytes(admission.Read), 2*len(text))

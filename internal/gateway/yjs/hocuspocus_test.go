@@ -3,6 +3,7 @@ package yjs_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -33,7 +34,7 @@ func (f *fixture) dialHocuspocus() *websocket.Conn {
 func encodeHocuspocus(address string, messageType yjs.MessageType, payload []byte) []byte {
 	header := yjs.EncodeHocuspocusHeader(messageType, len(payload))
 	if messageType == yjs.MessageToken {
-		header = append(header, byte(len(payload)))
+		header = binary.AppendUvarint(header, uint64(len(payload)))
 	}
 	return slices.Concat(yjs.EncodeHocuspocusAddress(address), header, payload)
 }

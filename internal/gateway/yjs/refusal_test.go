@@ -158,7 +158,7 @@ func TestOnlyAClientThatReturnsAtOnceWaitsForItsRefusal(t *testing.T) {
 	delayed := dialClient(2)
 	waitForDelayed(1)
 	dialClient(1).expectClose(4401, "token_missing")
-	delayed.closeSocket()
+	delayed.expectUnconfirmedClose(4401)
 	waitForDelayed(0)
 }
 

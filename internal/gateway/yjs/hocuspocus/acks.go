@@ -3,7 +3,7 @@ package hocuspocus
 // ackRun is the acks of consecutive messages.
 type ackRun struct {
 	count int
-	// completesSync is set if they include the client's first sync step 2, which has its offline edits.
+	// completesSync is set if they include the sync step 2 that ends a handshake, which has the client's offline edits.
 	completesSync bool
 	// position is the argument of room.Transport.HandleAccepted.
 	position uint64
@@ -19,12 +19,14 @@ type ackQueue struct {
 	unaccepted     ackRun
 	accepted       []ackRun
 	storedPosition uint64
-	// hasDownload is set once the client has been sent the document. A count of 0 sets "synced", so no ack precedes that.
+	// hasDownload is set once the client has been sent the document in its last handshake. A count of 0 sets "synced", so no ack precedes that.
 	hasDownload bool
 	// defersSync is set while "synced" waits for the run with completesSync.
 	defersSync bool
 	// hasUnstorable is set once a viewer has changed its document.
 	hasUnstorable bool
+	// isCountUnknown is set if an ack may have crossed the provider's last reset of its count. Each further one could lower it too far.
+	isCountUnknown bool
 }
 
 func (q *ackQueue) accept(position uint64) {
@@ -50,12 +52,13 @@ func (q *ackQueue) takeDue() (due ackRun) {
 	return due
 }
 
-// resetCount forgets the acks that the provider no longer counts.
-func (q *ackQueue) resetCount() (droppedCount int) {
-	droppedCount, q.unaccepted.count = q.unaccepted.count, 0
-	for index := range q.accepted {
-		droppedCount, q.accepted[index].count = droppedCount+q.accepted[index].count, 0
+// restart follows a sync step 1. It forgets the acks that the provider no longer counts.
+func (q *ackQueue) restart(defersSync, isCountUnknown bool) (droppedCount int) {
+	droppedCount = q.unaccepted.count
+	for _, run := range q.accepted {
+		droppedCount += run.count
 	}
+	*q = ackQueue{storedPosition: q.storedPosition, defersSync: q.defersSync || defersSync, isCountUnknown: isCountUnknown}
 	return droppedCount
 }
 

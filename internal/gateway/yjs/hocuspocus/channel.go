@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/socket"
@@ -29,10 +30,8 @@ type channel struct {
 	ctx, inputCtx       context.Context
 	cancel, cancelInput context.CancelFunc
 
-	// The reader owns the next fields. hasRequested is set by the client's first sync step 1, and hasAnswered by its first sync step 2.
-	hasRequested, hasAnswered bool
-	// vector is that of the first sync step 1, until hasAnswered. It is nil if that was too large.
-	vector yjs.StateVector
+	// The reader owns the next fields. hasRequested is set by the client's first sync step 1, and isAnswerDue from each until a sync step 2.
+	hasRequested, isAnswerDue bool
 
 	// inputMutex is held during the calls to client. It guards the next fields.
 	inputMutex sync.Mutex
@@ -66,6 +65,10 @@ type message struct {
 	payload     []byte
 }
 
+func (m message) hasUpdate() bool {
+	return (m.messageType == yjs.MessageUpdate || m.messageType == yjs.MessageSyncStep2) && !bytes.Equal(m.payload, emptyUpdate)
+}
+
 func newChannel(m *multiplexer, address string, isWriter bool) *channel {
 	c := &channel{Conn: m.conn, multiplexer: m, address: address, prefix: yjs.EncodeHocuspocusAddress(address), isWriter: isWriter, joinEnded: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancel(m.conn.Context())
@@ -80,18 +83,21 @@ type input struct {
 	acks ackRun
 	// resetsCount is set for a sync step 1, before which a provider sets its count to 1.
 	resetsCount bool
-	// defersSync is set for the first sync step 1 of a writer whose Y.Doc may have offline edits.
+	// defersSync is set for a sync step 1 of a writer whose Y.Doc may have offline edits.
 	defersSync bool
 	// mayBeQueued is set if the message has arrived in the replayWindow.
 	mayBeQueued bool
+	// mayCrossAck is set for a sync step 1 that the client may have sent before it had every ack. It is not relayed.
+	mayCrossAck bool
 }
 
 // receiveMessage runs on the reader.
-func (c *channel) receiveMessage(messageType yjs.MessageType, payload []byte) {
-	c.receiveInput(c.classifyMessage(message{messageType, payload}))
-}
+func (c *channel) receiveMessage(received message) { c.receiveInput(c.classifyMessage(received)) }
 
 func (c *channel) receiveInput(received input) {
+	if received.messageType == yjs.MessageUpdate || received.resetsCount {
+		c.multiplexer.replay.hasRecentInput.Store(true)
+	}
 	if received.messageType != yjs.MessageClose && c.deferInput(received) {
 		return
 	}
@@ -99,6 +105,7 @@ func (c *channel) receiveInput(received input) {
 	defer c.inputMutex.Unlock()
 	switch {
 	case c.hasLeft:
+		c.multiplexer.discardMessage(received.message)
 	case received.messageType == yjs.MessageClose:
 		c.multiplexer.handleClose()
 		c.leaveRoom()
@@ -113,25 +120,21 @@ func (c *channel) classifyMessage(received message) input {
 	result := input{message: received, mayBeQueued: m.replay.isOpen()}
 	switch received.messageType {
 	case yjs.MessageSyncStep1:
-		if result.resetsCount = true; c.hasAnswered {
-			result.acks.count = 1 // Before that, the sync step 2 gets this ack.
-		} else if !c.hasRequested {
-			if len(received.payload) <= maxClassifiedBytes {
-				c.vector, _ = yjs.ParseStateVector(received.payload) // The room reports an error.
-			}
-			result.defersSync = c.isWriter && (c.vector == nil || len(c.vector) > 0)
+		// The count of 1 stands for the whole Y.Doc, so the ack belongs to the next sync step 2.
+		result.resetsCount, result.defersSync = true, c.isWriter && !bytes.Equal(received.payload, emptyVector)
+		result.mayCrossAck = m.receipts.isAwaited(c.address)
+		if !c.hasRequested {
+			m.replay.recordVector(m.config.Gate, c, received.payload)
 		}
-		c.hasRequested = true
+		c.hasRequested, c.isAnswerDue = true, true
 	case yjs.MessageUpdate:
-		m.replay.hasRecentUpdate.Store(true)
-		if c.hasRequested && m.isCounted(received.payload, c.vector) {
+		if c.hasRequested && m.isCounted(c, received.payload) {
 			result.acks.count = 1
 		}
 	case yjs.MessageSyncStep2:
-		if !c.hasAnswered { // The provider does not count its answer to a later sync step 1.
-			m.replay.finish()
-			c.hasAnswered, c.vector = true, nil
-			result.acks = ackRun{count: 1, completesSync: true}
+		m.replay.finish()
+		if c.isAnswerDue { // The provider does not count its other answers.
+			c.isAnswerDue, result.acks = false, ackRun{count: 1, completesSync: true}
 		}
 	}
 	return result
@@ -142,30 +145,39 @@ func (c *channel) hasJoined() bool { return c.client.Load() != nil || c.relayed 
 
 // applyInput requires inputMutex and hasJoined.
 func (c *channel) applyInput(received input) {
+	if received.resetsCount {
+		c.restartAcks(received)
+	}
 	if c.relayed != nil {
 		c.relayed.sendInput(received)
 		return
 	}
 	client := c.client.Load()
-	if received.resetsCount {
-		c.mutex.Lock()
-		c.acks.defersSync = c.acks.defersSync || received.defersSync
-		droppedCount := c.acks.resetCount()
-		c.mutex.Unlock()
-		if droppedCount > 0 && received.mayBeQueued {
-			c.multiplexer.resetCountsWhenIdle()
-		}
-	}
 	switch messageType, payload := received.messageType, received.payload; {
 	case messageType == yjs.MessageToken:
 		client.RefreshToken(string(payload))
 	case messageType == yjs.MessageStateless:
 		client.Broadcast(&wire.Broadcast{Data: bytes.Clone(payload), IsText: true})
-	case !client.HandleMessage(messageType, payload) || messageType > yjs.MessageUpdate:
+	case !client.HandleMessage(messageType, payload):
+		c.multiplexer.discardMessage(received.message)
+	case messageType > yjs.MessageUpdate:
 	case c.isWriter:
 		c.addAck(received.acks)
 	case received.acks.count > 0:
-		c.addViewerAck(received.resetsCount || client.IsStored(payload))
+		c.addViewerAck(client.IsStored(payload))
+	}
+}
+
+// restartAcks takes a sync step 1.
+func (c *channel) restartAcks(received input) {
+	m := c.multiplexer
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	droppedCount := c.acks.restart(received.defersSync, received.mayCrossAck || m.receipts.isAwaited(c.address))
+	if droppedCount > 0 && received.mayBeQueued {
+		m.resetCountsWhenIdle() // A queued sync step 1 has reset nothing.
+	} else if c.acks.isCountUnknown {
+		m.scheduleIdleCheck()
 	}
 }
 
@@ -177,7 +189,7 @@ func (c *channel) addAck(run ackRun) {
 	c.client.Load().ReportAccepted()
 }
 
-// addViewerAck acknowledges a viewer's message, unless the viewer has ever had a change that is not stored.
+// addViewerAck acknowledges a viewer's message, unless the viewer has had a change that is not stored since its last handshake.
 func (c *channel) addViewerAck(isStored bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -210,10 +222,11 @@ func (c *channel) handOverUpdates() {
 		return
 	}
 	c.relayed.closeChannel()
-	c.finishHandover()
+	c.finishHandover(nil)
 }
 
-func (c *channel) finishHandover() {
+func (c *channel) finishHandover(loss *protocol.Error) {
+	c.multiplexer.recordLoss(loss)
 	c.cancel()
 	c.multiplexer.handovers.Done()
 }

@@ -32,6 +32,8 @@ func (c *channel) joinRoom(grant *auth.Grant, options room.ClientOptions) {
 	for _, received := range c.backlog {
 		if failure == nil {
 			c.applyInput(received)
+		} else {
+			m.discardMessage(received.message)
 		}
 		m.backlogBytes.Add(-received.getMemoryBytes())
 	}
@@ -39,7 +41,7 @@ func (c *channel) joinRoom(grant *auth.Grant, options room.ClientOptions) {
 	switch {
 	case failure != nil:
 		c.leaveAfterFailure(failure)
-		c.finishHandover()
+		c.finishHandover(nil)
 	case c.hasLeft:
 		c.handOverUpdates()
 	case client != nil && !c.IsCongested():

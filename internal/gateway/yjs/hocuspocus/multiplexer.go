@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/gobwas/ws"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -32,6 +31,8 @@ const (
 	maxRefusedAddresses = 64
 )
 
+var errNotOpen = protocol.NewError(protocol.CodeUnavailable, "its document was not open")
+
 // multiplexer is one WebSocket. It implements socket.Receiver.
 type multiplexer struct {
 	config           *Config
@@ -49,10 +50,14 @@ type multiplexer struct {
 	// backlogBytes is the memory of the messages that wait for their channels to join a room.
 	backlogBytes atomic.Int64
 	replay       replayWindow
+	receipts     ackReceipts
+	waitlist     waitlist
 	// receiptMutex is held during socket.Conn.WaitUntilReceived.
 	receiptMutex sync.Mutex
 	// handovers counts the channels whose updates may be neither stored nor queued.
 	handovers sync.WaitGroup
+	// loss is set once the client has sent an update that may be neither stored nor queued.
+	loss atomic.Pointer[protocol.Error]
 	// The reader owns hasTenant.
 	hasTenant bool
 
@@ -68,6 +73,7 @@ func (m *multiplexer) ReceiveMessage() error {
 	data, err := m.conn.ReadMessage(m.getMessageLimit())
 	if errors.Is(err, socket.ErrMessageTooLarge) {
 		m.refuseWriters()
+		m.recordLoss(httpapi.ErrYjsUpdateTooLarge)
 		return m.conn.DiscardMessage()
 	} else if err != nil {
 		return err
@@ -75,23 +81,30 @@ func (m *multiplexer) ReceiveMessage() error {
 	if m.isProxied {
 		return m.receiveRelayed(data)
 	}
-	message, err := yjs.ParseHocuspocusMessage(data)
+	parsed, err := yjs.ParseHocuspocusMessage(data)
 	if err != nil {
 		return protocol.NewError(protocol.CodeProtocolViolation, "%v", err)
 	}
-	target := m.findChannel(message.Address)
-	switch {
-	case target != nil:
-	case message.Type == yjs.MessageToken:
-		m.openChannel(string(message.Address), string(message.Payload))
-	case message.Type == yjs.MessageSyncStep1 && !m.isRefused(string(message.Address)):
-		target = m.openChannel(string(message.Address), "") // Version 2 sends no token unless it has one.
-	}
-	// An update that precedes the token is dropped. The client sends it again in its sync step 2.
-	if target != nil {
-		target.receiveMessage(message.Type, message.Payload)
+	if target, received := m.findChannel(parsed.Address), (message{parsed.Type, parsed.Payload}); target != nil {
+		target.receiveMessage(received)
+	} else {
+		m.receiveBeforeOpen(string(parsed.Address), received)
 	}
 	return nil
+}
+
+// discardMessage takes every message that no room receives.
+func (m *multiplexer) discardMessage(discarded message) {
+	if discarded.hasUpdate() {
+		m.recordLoss(errNotOpen)
+	}
+}
+
+// recordLoss takes the result of a handover. The failure is retryable, because a terminal close code would also stop the other documents.
+func (m *multiplexer) recordLoss(loss *protocol.Error) {
+	if loss != nil && m.loss.Load() == nil {
+		m.loss.Store(protocol.NewError(protocol.CodeUnavailable, "an update may not be stored: %v", loss))
+	}
 }
 
 func (m *multiplexer) findChannel(address []byte) *channel {
@@ -104,7 +117,7 @@ func (m *multiplexer) getMessageLimit() int {
 	switch {
 	case m.writerCount.Load() > 0:
 		return httpapi.MaxYjsUpdateBytes
-	case m.channelCount.Load() > 0:
+	case m.channelCount.Load() > 0 || m.config.Rooms.IsValidToken(m.parameters.Token):
 		return room.MaxViewerMessageBytes
 	default:
 		return upload.ChunkBytes - 1 // A client without a valid token cannot use the memory budget.
@@ -120,8 +133,8 @@ func (m *multiplexer) refuseWriters() {
 	}
 }
 
-// openChannel returns nil after a refusal.
-func (m *multiplexer) openChannel(address, token string) *channel {
+// openChannel returns one of its results.
+func (m *multiplexer) openChannel(address, token string) (*channel, *protocol.Error) {
 	options := room.ClientOptions{Parameters: m.parameters}
 	options.DocumentID, _, _ = strings.Cut(address, "\x00")
 	options.Token = cmp.Or(token, options.Token)
@@ -137,10 +150,7 @@ func (m *multiplexer) openChannel(address, token string) *channel {
 		failure = m.admitChannel(grant)
 	}
 	if failure != nil {
-		m.conn.WaitForDrain()
-		m.recordRefusal(address)
-		m.sendRefusal(address, failure)
-		return nil
+		return nil, failure
 	}
 	opened := newChannel(m, address, grant.Allows(options.DocumentID, auth.Write))
 	m.handovers.Add(1)
@@ -149,7 +159,15 @@ func (m *multiplexer) openChannel(address, token string) *channel {
 	m.mutex.Unlock()
 	m.countChannel(opened, 1)
 	go opened.joinRoom(grant, options)
-	return opened
+	return opened, nil
+}
+
+// refuseAddress follows a failure of openChannel.
+func (m *multiplexer) refuseAddress(address string, failure *protocol.Error) {
+	m.conn.WaitForDrain()
+	m.recordRefusal(address)
+	m.discardWaiting(address)
+	m.sendRefusal(address, failure)
 }
 
 // sendRefusal makes the provider emit authenticationFailed, or reconnect if failure is retryable.
@@ -222,6 +240,10 @@ func (m *multiplexer) handleDrain() {
 
 // HandleEnd implements socket.Receiver. It answers a client's close frame only after every handover.
 func (m *multiplexer) HandleEnd(err error) {
+	m.replay.finish()
+	for _, address := range m.waitlist.listAddresses() {
+		m.discardWaiting(address)
+	}
 	for _, open := range m.listChannels() {
 		open.inputMutex.Lock()
 		open.leaveRoom()
@@ -229,18 +251,5 @@ func (m *multiplexer) HandleEnd(err error) {
 	}
 	m.handovers.Wait()
 	m.finishRelays()
-	failure, _ := errors.AsType[*protocol.Error](err)
-	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
-		failure = protocol.NewError(protocol.CodeProtocolViolation, "%v", err)
-	}
-	if failure == nil {
-		m.conn.Close(socket.CloseNormal, "")
-		return
-	}
-	m.config.CountError(failure)
-	if failure.Retryable {
-		m.conn.Close(socket.CloseTryAgainLater, failure.Error())
-	} else {
-		m.conn.Close(yprotocol.GetTerminalCloseCode(failure), failure.Error())
-	}
+	yprotocol.CloseAfterHandover(m.conn, err, m.loss.Load(), m.config.CountError)
 }

@@ -1,6 +1,7 @@
 package hocuspocus
 
 import (
+	"bytes"
 	"net/url"
 	"strconv"
 	"strings"
@@ -62,7 +63,7 @@ func (m *multiplexer) findRelay(label, documentID string) (*relay, *protocol.Err
 func (m *multiplexer) finishRelays() {
 	var handovers sync.WaitGroup
 	for _, open := range m.relays.Range {
-		handovers.Go(open.(*relay).upstream.Finish)
+		handovers.Go(func() { m.recordLoss(open.(*relay).upstream.Finish()) })
 	}
 	handovers.Wait()
 }
@@ -101,7 +102,11 @@ func (r *relay) deliverMessage(data []byte) {
 	default:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if c.phase != phaseClosed {
+		switch {
+		case c.phase == phaseClosed:
+		case bytes.Equal(body, encodedAck):
+			c.sendAck()
+		default:
 			c.multiplexer.replay.begin()
 			c.SendDelivery(c.prefix, body)
 		}
@@ -140,13 +145,15 @@ func (m *multiplexer) receiveRelayed(data []byte) error {
 		acks:        ackRun{count: int(flags & flagIsCounted), completesSync: flags&flagCompletesSync != 0},
 		resetsCount: flags&flagResetsCount != 0, defersSync: flags&flagDefersSync != 0, mayBeQueued: flags&flagMayBeQueued != 0,
 	}
-	if received.messageType == yjs.MessageUpdate {
-		m.replay.hasRecentUpdate.Store(true)
-	}
 	if target := m.findChannel(address); target != nil {
+		received.mayCrossAck = received.resetsCount && m.receipts.isAwaited(target.address)
 		target.receiveInput(received)
 	} else if received.messageType == yjs.MessageToken {
-		m.openChannel(string(address), string(received.payload))
+		if _, failure := m.openChannel(string(address), string(received.payload)); failure != nil {
+			m.refuseAddress(string(address), failure)
+		}
+	} else {
+		m.discardMessage(received.message)
 	}
 	return nil
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 )
 
 const (
@@ -26,8 +28,11 @@ const (
 //	sync step 1, counted updates, queued updates, sync step 2, counted updates
 type replayWindow struct {
 	state atomic.Int32
-	// hasRecentUpdate is cleared each idleInterval once isResetDue is set.
-	hasRecentUpdate, isResetDue atomic.Bool
+	// isResetDue is set if some count may be too high. hasRecentInput is set by an update or a reset, and cleared by each checkIdle.
+	isResetDue, isCheckScheduled, hasRecentInput atomic.Bool
+	// The reader owns the state vector of each channel's first sync step 1, and their reservations. finish drops them.
+	vectors  map[*channel]yjs.StateVector
+	memories []*capacity.Reservation
 }
 
 // The states of a replayWindow, which only advance.
@@ -39,21 +44,45 @@ const (
 	replayFinished
 )
 
-func (w *replayWindow) begin()  { w.state.CompareAndSwap(replayNotStarted, replayPossible) }
-func (w *replayWindow) finish() { w.state.Store(replayFinished) }
+func (w *replayWindow) begin() { w.state.CompareAndSwap(replayNotStarted, replayPossible) }
+
+func (w *replayWindow) finish() {
+	w.state.Store(replayFinished)
+	for _, memory := range w.memories {
+		memory.Release()
+	}
+	w.vectors, w.memories = nil, nil
+}
+
+// recordVector omits a state vector that is invalid or does not fit. The room reports that.
+func (w *replayWindow) recordVector(gate *capacity.Gate, c *channel, data []byte) {
+	if w.state.Load() == replayFinished || len(data) > maxClassifiedBytes || len(w.vectors) >= maxChannels {
+		return
+	}
+	vector, err := yjs.ParseStateVector(data)
+	if err != nil {
+		return
+	}
+	if memory, failure := yprotocol.ReserveVector(gate, vector); failure == nil {
+		if w.vectors == nil {
+			w.vectors = map[*channel]yjs.StateVector{}
+		}
+		w.vectors[c], w.memories = vector, append(w.memories, memory)
+	}
+}
 
 func (w *replayWindow) isOpen() bool {
 	state := w.state.Load()
 	return state == replayPossible || state == replayInProgress
 }
 
-// isCounted reports whether the provider whose sync step 1 had vector waits for an ack of the update data.
+// isCounted reports whether the provider of c waits for an ack of the update data.
 // If that is unknown, it returns false, so the count is never too low.
-func (m *multiplexer) isCounted(data []byte, vector yjs.StateVector) bool {
+func (m *multiplexer) isCounted(c *channel, data []byte) bool {
 	if !m.replay.isOpen() {
 		return true
 	}
-	if vector != nil && len(data) <= maxClassifiedBytes {
+	if vector := m.replay.vectors[c]; vector != nil && len(data) <= maxClassifiedBytes {
 		if update, err := yjs.ParseClientUpdate(data); err == nil && update.HasInsertions() {
 			isNew := bytes.Equal(update.SelectInsertions(vector).Encode(), update.SelectInsertions(nil).Encode())
 			if !isNew {
@@ -79,21 +108,28 @@ func (m *multiplexer) handleClose() {
 
 // resetCountsWhenIdle makes the client reconnect, which is the only way to correct a count that may be too high.
 func (m *multiplexer) resetCountsWhenIdle() {
-	if m.replay.isResetDue.CompareAndSwap(false, true) {
+	m.replay.isResetDue.Store(true)
+	m.scheduleIdleCheck()
+}
+
+func (m *multiplexer) scheduleIdleCheck() {
+	if m.replay.isCheckScheduled.CompareAndSwap(false, true) {
 		time.AfterFunc(idleInterval, m.checkIdle)
 	}
 }
 
+// checkIdle also resets an unknown count, unless its provider has done so since.
 func (m *multiplexer) checkIdle() {
-	isIdle := !m.replay.hasRecentUpdate.Swap(false)
+	m.replay.isCheckScheduled.Store(false)
+	isDue, isIdle := m.replay.isResetDue.Load(), !m.replay.hasRecentInput.Swap(false)
 	for _, open := range m.listChannels() {
 		open.mutex.Lock()
-		isIdle = isIdle && open.acks.isEmpty()
+		isDue, isIdle = isDue || open.acks.isCountUnknown, isIdle && open.acks.isEmpty()
 		open.mutex.Unlock()
 	}
-	if isIdle {
+	if isDue && isIdle {
 		m.conn.CloseOutput(socket.CloseTryAgainLater, resetReason)
-	} else if m.conn.Context().Err() == nil {
-		time.AfterFunc(idleInterval, m.checkIdle)
+	} else if isDue && m.conn.Context().Err() == nil {
+		m.scheduleIdleCheck()
 	}
 }

@@ -15,7 +15,9 @@ const maxDeferredMessages = 8
 
 var _ room.Transport = (*channel)(nil)
 
-var emptyUpdate = new(yjs.Update).Encode()
+var emptyUpdate, emptyVector = new(yjs.Update).Encode(), yjs.StateVector{}.Encode()
+
+var encodedAck = yjs.EncodeHocuspocusHeader(yjs.MessageSyncStatus, 0)
 
 func (c *channel) Context() context.Context      { return c.ctx }
 func (c *channel) InputContext() context.Context { return c.inputCtx }
@@ -50,11 +52,7 @@ func (c *channel) CloseOutput(code int, reason string) {
 	}
 }
 
-func (c *channel) WaitUntilReceived() error {
-	c.multiplexer.receiptMutex.Lock()
-	defer c.multiplexer.receiptMutex.Unlock()
-	return c.Conn.WaitUntilReceived()
-}
+func (c *channel) WaitUntilReceived() error { return c.multiplexer.waitUntilReceived() }
 
 func (c *channel) Refuse(failure *protocol.Error) {
 	c.mutex.Lock()
@@ -166,10 +164,18 @@ func (c *channel) sendAcks() {
 	}
 	due := c.acks.takeDue()
 	for range due.count {
-		c.Send(c.prefix, yjs.EncodeHocuspocusHeader(yjs.MessageSyncStatus, 0))
+		c.sendAck()
 	}
 	if due.completesSync {
 		c.sendOwnMessage(yjs.MessageSyncStep2, emptyUpdate)
+	}
+}
+
+// sendAck is the only function that lowers a provider's count. It requires mutex.
+func (c *channel) sendAck() {
+	if !c.acks.isCountUnknown {
+		c.Send(c.prefix, encodedAck)
+		c.multiplexer.awaitReceipt(c.address)
 	}
 }
 

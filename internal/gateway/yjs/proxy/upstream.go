@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -30,7 +31,7 @@ type Client struct {
 	ReceiptMutex *sync.Mutex
 }
 
-// Upstream is a WebSocket to another node. Unless it ends with a normal close, it closes its client in the same way.
+// Upstream is a WebSocket to another node. Unless it ends with the confirmation that Finish waits for, it closes its client with an error.
 type Upstream struct {
 	dialer *Dialer
 	tunnel net.Conn
@@ -38,6 +39,8 @@ type Upstream struct {
 	reader *bufio.Reader
 	// ended is closed after the last frame of the other node.
 	ended chan struct{}
+	// isFinishing is set before the close frame to the other node, and isConfirmed before ended if that has answered it with 1000.
+	isFinishing, isConfirmed atomic.Bool
 
 	writeMutex sync.Mutex
 	writer     *bufio.Writer
@@ -49,12 +52,14 @@ func (u *Upstream) Start(client Client) {
 	go func() {
 		defer close(u.ended)
 		code, reason, err := u.relayFrames()
-		if err != nil {
-			u.tunnel.Close()
-			code, reason = socket.CloseTryAgainLater, errInterrupted.Error()
-		}
-		if code != socket.CloseNormal {
+		switch {
+		case err == nil && code != socket.CloseNormal:
 			client.CloseOutput(int(code), reason)
+		case err == nil && u.isFinishing.Load():
+			u.isConfirmed.Store(true)
+		default:
+			u.tunnel.Close()
+			client.CloseOutput(socket.CloseTryAgainLater, errInterrupted.Error())
 		}
 	}()
 }
@@ -62,13 +67,16 @@ func (u *Upstream) Start(client Client) {
 // Send writes the concatenation of parts as one message. It blocks while the other node does not read. After a failure the client is closed.
 func (u *Upstream) Send(parts ...[]byte) { u.writeFrame(ws.OpBinary, parts...) }
 
-// Finish follows the client's last message. It returns when the other node has stored or durably queued the
-// client's updates, or after it has closed the client with an error.
-func (u *Upstream) Finish() {
+// Finish follows the client's last message. It returns nil when the other node has stored or durably queued the client's updates.
+func (u *Upstream) Finish() (loss *protocol.Error) {
+	u.isFinishing.Store(true)
 	defer time.AfterFunc(handoverTimeout, func() { u.tunnel.Close() }).Stop()
 	u.writeFrame(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, ""))
 	<-u.ended
-	u.Abort()
+	if u.Abort(); !u.isConfirmed.Load() {
+		return errInterrupted
+	}
+	return nil
 }
 
 // Abort replaces Start and Finish.

@@ -32,7 +32,7 @@ type announcement struct {
 // clients, those of this gateway too, through the rooms' subscriptions.
 func (c *connection) handleAwareness(payload []byte) {
 	defer c.handler.config.Compaction.AdmitInput(len(payload))()
-	if c.isRefused.Load() {
+	if c.isRefused() {
 		if entries, _ := yjs.ParseAwareness(payload, maxMessageEntries); len(entries) > 0 {
 			c.identity.SetYjsClient(entries[0].Client)
 		}

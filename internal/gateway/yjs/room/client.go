@@ -1,7 +1,6 @@
 package room
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -12,6 +11,9 @@ import (
 	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/security/auth"
 )
+
+// tokenRequestInterval follows each answer that has not replaced an expiring token.
+const tokenRequestInterval = time.Second
 
 // Client is a member of a room that uses the Hocuspocus protocol. Its methods run one at a time,
 // except for HandleDrain.
@@ -28,6 +30,15 @@ type ClientOptions struct {
 func (h *Handler) AdmitClient(ctx context.Context, options ClientOptions) (*auth.Grant, *protocol.Error) {
 	return h.authorizeClient(ctx, options.Token, options.DocumentID)
 }
+
+// IsValidToken reports whether AdmitClient may accept token for some document.
+func (h *Handler) IsValidToken(token string) bool {
+	_, failure := h.config.Verifier.Authorize(token, "", auth.Read)
+	return failure == nil || failure.Code == protocol.CodePermissionDenied
+}
+
+// GetTokenTimeout returns Limits.TokenTimeout.
+func (h *Handler) GetTokenTimeout() time.Duration { return h.config.Limits.TokenTimeout }
 
 // OpenClient adds a client with grant to the room of its document. residency is the result of ResolveResidency.
 // Unless it fails, Client.Leave must follow.
@@ -53,7 +64,7 @@ func (client *Client) HandleMessage(messageType yjs.MessageType, payload []byte)
 		c.closeWithError(failure)
 		return false
 	}
-	return !c.isRefused.Load()
+	return !c.isRefused()
 }
 
 // ReportAccepted calls Transport.HandleAccepted, unless an update waits for its dependencies. The call then follows later.
@@ -75,22 +86,25 @@ func (client *Client) Broadcast(message *wire.Broadcast) {
 	c := client.connection
 	if failure := protocol.ValidateBroadcast(message.Data); failure != nil {
 		c.sendWarning(failure)
-	} else if !c.isRefused.Load() {
+	} else if !c.isRefused() {
 		c.session.Broadcast(message)
 	}
 	c.chargeMessage()
 }
 
 // RefreshToken replaces the client's token. One with another subject or permission needs a new connection.
+//
+// A refused one leaves the present token in force. It is empty if that came from the URL, and may be from the provider's
+// offline queue.
 func (client *Client) RefreshToken(token string) {
 	c := client.connection
-	if token == c.token {
-		return
-	}
 	grant, failure := c.handler.config.Verifier.Authorize(token, c.room.documentID, auth.Read)
 	switch {
-	case failure != nil:
-		c.closeWithError(cmp.Or(c.handler.config.CheckHealth(), failure))
+	case failure != nil || token == c.token:
+		// The application's cache may replace its token only shortly before the expiry.
+		if token != "" && c.isTokenExpiring.CompareAndSwap(true, false) {
+			c.repeatTokenRequest()
+		}
 	case grant.Subject() != c.subject || grant.Allows(c.room.documentID, auth.Write) != (c.appender != nil):
 		c.closeWithCode(socket.CloseTryAgainLater, protocol.NewError(protocol.CodeTokenExpired, "the new token has another subject or permission"))
 	default:
@@ -102,8 +116,23 @@ func (client *Client) RefreshToken(token string) {
 	}
 }
 
+func (c *connection) repeatTokenRequest() {
+	token := c.token
+	time.AfterFunc(tokenRequestInterval, func() {
+		c.room.mutex.Lock()
+		defer c.room.mutex.Unlock()
+		if c.token == token {
+			c.isTokenExpiring.Store(true)
+			c.socket.RequestToken()
+		}
+	})
+}
+
 // HandleDrain follows socket.Options.OnDrain. It is safe on any goroutine.
 func (client *Client) HandleDrain() { client.connection.handleDrain() }
 
-// Leave follows the client's last message. It calls onHandover when the client's updates are stored or durably queued.
-func (client *Client) Leave(onHandover func()) { client.connection.leaveRoom(onHandover) }
+// Leave follows the client's last message. It calls onHandover with nil when the client's updates are stored or durably
+// queued, or with the reason why some may be neither.
+func (client *Client) Leave(onHandover func(loss *protocol.Error)) {
+	client.connection.leaveRoom(onHandover)
+}

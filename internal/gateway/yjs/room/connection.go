@@ -42,8 +42,8 @@ type connection struct {
 	// sentAt is the time.Duration from openedAt to the last message.
 	sentAt   atomic.Int64
 	identity *yprotocol.ClientIdentity
-	// isRefused is set from a terminal error, or an expiry during a transfer, until the socket closes. Messages have no effect meanwhile.
-	isRefused       atomic.Bool
+	// refusal is set from a terminal error, or an expiry during a transfer, until the socket closes. Messages have no effect meanwhile.
+	refusal         atomic.Pointer[protocol.Error]
 	hasCountedClose atomic.Bool
 	warnedCodes     sync.Map
 	// token changes only with room.mutex.
@@ -53,8 +53,11 @@ type connection struct {
 	isSingleProvider bool
 	// residency is the result of ResolveResidency.
 	residency string
-	// The reader owns messageCount.
+	// isTokenExpiring is set once the client has been asked to replace token.
+	isTokenExpiring atomic.Bool
+	// The reader owns these fields. hasSyncStep is set by the client's first sync step 1 or 2.
 	messageCount int
+	hasSyncStep  bool
 
 	// The remaining fields are zero if the handshake was refused.
 	room *room
@@ -89,8 +92,10 @@ func (h *Handler) authorizeClient(ctx context.Context, token, documentID string)
 	return grant, failure
 }
 
+func (c *connection) isRefused() bool { return c.refusal.Load() != nil }
+
 func (c *connection) handleDrain() {
-	if !c.isRefused.Load() {
+	if !c.isRefused() {
 		c.room.resumeMember(c)
 	}
 }
@@ -109,7 +114,11 @@ func (c *connection) openDocument(documentID string, grant *auth.Grant, keepsDel
 }
 
 func (c *connection) watchToken(grant *auth.Grant) {
-	c.stopWatchingToken = c.handler.config.Verifier.Watch(grant, c.room.documentID, c.socket.RequestToken, c.handleTokenEnd)
+	c.isTokenExpiring.Store(false)
+	c.stopWatchingToken = c.handler.config.Verifier.Watch(grant, c.room.documentID, func() {
+		c.isTokenExpiring.Store(true)
+		c.socket.RequestToken()
+	}, c.handleTokenEnd)
 }
 
 // joinRoom takes the options that the client and its token determine. leaveRoom must follow.
@@ -127,18 +136,19 @@ func (c *connection) joinRoom(options service.OpenOptions) {
 	c.session = h.config.Service.Open(options, &connectionListener{connection: c})
 }
 
-// leaveRoom follows the connection's last message. It calls onHandover when the updates are stored or durably queued.
-func (c *connection) leaveRoom(onHandover func()) {
+// leaveRoom follows the connection's last message. It calls onHandover with nil when the updates are stored or durably
+// queued, or with the reason why some may be neither.
+func (c *connection) leaveRoom(onHandover func(loss *protocol.Error)) {
 	c.stopWatchingToken()
 	c.room.removeMember(c)
 	c.session.Close()
 	defer c.handler.releaseRoom(c.room)
 	if c.appender == nil {
-		onHandover()
+		onHandover(nil)
 		return
 	}
 	result := c.handOverUpdates()
-	onHandover()
+	onHandover(cmp.Or(c.refusal.Load(), result.loss))
 	c.finishWriting(result)
 	c.handler.config.Compaction.RemoveWriter(c.room.documentID)
 }
@@ -155,7 +165,7 @@ func (c *connection) dispatchMessage(messageType yjs.MessageType, payload []byte
 	switch {
 	case messageType == yjs.MessageAwareness:
 		c.handleAwareness(payload)
-	case c.isRefused.Load():
+	case c.isRefused():
 	case messageType == yjs.MessageSyncStep1:
 		return c.handleStep1(payload)
 	case messageType == yjs.MessageSyncStep2, messageType == yjs.MessageUpdate:
@@ -181,14 +191,23 @@ func (c *connection) handleStep1(payload []byte) *protocol.Error {
 	if err != nil {
 		return newViolation(err)
 	}
+	// A Hocuspocus provider keeps its WebSocket when it disconnects or is replaced, so each of its sync step 1 starts a handshake.
+	isRestart := c.dialect == dialectHocuspocus && c.hasSyncStep
+	c.hasSyncStep = true
 	if c.sequencer != nil && !isOversized {
-		c.sequencer.handleStep1(vector)
+		if failure := c.sequencer.handleStep1(vector, isRestart); failure != nil {
+			return failure
+		}
 	}
-	c.room.requestSync(c, vector, !isOversized)
-	return nil
+	memory, failure := yprotocol.ReserveVector(c.handler.config.Gate, vector)
+	if failure == nil {
+		c.room.requestSync(c, &syncRequest{vector: vector, memory: memory, isExact: !isOversized}, isRestart)
+	}
+	return failure
 }
 
 func (c *connection) handleUpdate(messageType yjs.MessageType, payload []byte) *protocol.Error {
+	c.hasSyncStep = c.hasSyncStep || messageType == yjs.MessageSyncStep2
 	if len(payload) <= socket.MaxBorrowedBytes {
 		payload = bytes.Clone(payload)
 	}

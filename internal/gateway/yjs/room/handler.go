@@ -75,6 +75,8 @@ type Limits struct {
 	// RetryTimeout is how long a connection retries its updates without progress before it leaves them to the queue.
 	// The default is 1 min.
 	RetryTimeout time.Duration
+	// TokenTimeout is how long a Hocuspocus document waits for a token that its provider may still be fetching. The default is 30 s.
+	TokenTimeout time.Duration
 }
 
 // Handler serves the paths under /yjs/.
@@ -119,7 +121,7 @@ func (l Limits) WithDefaults() Limits {
 	return Limits{
 		KeepaliveInterval: cmp.Or(l.KeepaliveInterval, 20*time.Second), AwarenessTimeout: cmp.Or(l.AwarenessTimeout, 30*time.Second),
 		RefusalDelay: cmp.Or(l.RefusalDelay, 10*time.Second), DownloadTimeout: cmp.Or(l.DownloadTimeout, 25*time.Second),
-		RetryTimeout: cmp.Or(l.RetryTimeout, time.Minute),
+		RetryTimeout: cmp.Or(l.RetryTimeout, time.Minute), TokenTimeout: cmp.Or(l.TokenTimeout, 30*time.Second),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
+	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 )
@@ -21,6 +22,8 @@ type handover struct {
 	hasHeld bool
 	// hasClientLeft is false if the node has closed the connection, so that the client knows to send its updates again.
 	hasClientLeft bool
+	// loss is nil if every update is stored or durably queued.
+	loss *protocol.Error
 }
 
 // handOverUpdates follows the connection's last message, and returns when its updates are stored or durably queued.
@@ -37,7 +40,13 @@ func (c *connection) handOverUpdates() handover {
 	c.appender.recordHistory(c.room.inbox.historyID.Load())
 	entry.Accepted, entry.HistoryID = c.appender.finishInput()
 	result.hasHeld = len(entry.Held) > 0
-	if (result.hasHeld || len(entry.Accepted) > 0) && c.appender.checkHistory() == nil && !result.isFinal(c.getFailure()) {
+	switch failure, historyFailure := c.getFailure(), c.appender.checkHistory(); {
+	case !result.hasHeld && len(entry.Accepted) == 0:
+	case historyFailure != nil:
+		result.loss = problem.FromWire(historyFailure)
+	case result.isFinal(failure):
+		result.loss = failure
+	default:
 		result.ticket = h.config.Queue.Add(entry)
 	}
 	h.removeWriter(c)
@@ -45,6 +54,7 @@ func (c *connection) handOverUpdates() handover {
 		// The write continues after Shutdown, until the node stops its store.
 		if err := h.config.Queue.Write(context.WithoutCancel(h.ctx), result.ticket); err != nil {
 			h.config.Logger.Warn("unstored y-websocket updates are only in memory", "document_id", entry.DocumentID, "error", err)
+			result.loss = protocol.NewError(protocol.CodeUnavailable, "the unstored updates are only in the node's memory: %v", err)
 		}
 	}
 	return result

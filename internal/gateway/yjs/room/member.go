@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/internal/format/smallmap"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/serving/broadcast"
 )
 
@@ -23,10 +24,10 @@ var emptyUpdate = new(yjs.Update).Encode()
 type member struct {
 	// head is the result of the connection's linearizable read, or nil until then.
 	head *wire.Page
-	// requested is the state vector of an unanswered sync step 1.
-	requested yjs.StateVector
-	// isRequestExact is false if requested replaces a state vector that was too large.
-	isRequestExact bool
+	// requested is nil unless a sync step 1 is unanswered.
+	requested *syncRequest
+	// hasRestarted is set by a second handshake. Its Y.Doc may be a new one, which lacks the connection's own edits.
+	hasRestarted bool
 	// isCurrent is set once the room has reached head, which closes becameCurrent. The member then receives awareness.
 	isCurrent     bool
 	becameCurrent chan struct{}
@@ -45,6 +46,22 @@ type member struct {
 	announcements smallmap.Map[uint64, *announcement]
 	// awareness is nil until isCurrent is set.
 	awareness *broadcast.Reader[encodedAwareness]
+}
+
+// syncRequest is a sync step 1.
+type syncRequest struct {
+	vector yjs.StateVector
+	memory *capacity.Reservation
+	// isExact is false if vector replaces a state vector that was too large.
+	isExact bool
+}
+
+// replaceRequest takes nil for none.
+func (m *member) replaceRequest(next *syncRequest) {
+	if m.requested != nil {
+		m.requested.memory.Release()
+	}
+	m.requested = next
 }
 
 func (m *member) acceptsBroadcasts() bool {
@@ -78,16 +95,21 @@ func (r *room) removeMember(c *connection) {
 	defer r.mutex.Unlock()
 	delete(r.members, c)
 	delete(r.joining, c)
+	c.member.replaceRequest(nil)
 	r.delivery.log.RemoveReader(c.member.awareness)
 	for client := range c.member.announcements.All() {
 		c.member.withdrawAnnouncement(client)
 	}
 }
 
-func (r *room) requestSync(c *connection, vector yjs.StateVector, isExact bool) {
+func (r *room) requestSync(c *connection, request *syncRequest, isRestart bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	c.member.requested, c.member.isRequestExact = vector, isExact
+	m := &c.member
+	m.replaceRequest(request)
+	if m.hasRestarted = m.hasRestarted || isRestart; isRestart && m.isCurrent {
+		c.sendMessage(yjs.MessageSyncStep1, r.merged.Content.StateVector().Encode())
+	}
 	r.synchronizeMember(c)
 	r.deliverAwareness()
 }
@@ -115,10 +137,10 @@ func (r *room) synchronizeMember(c *connection) {
 	if isNew && (c.appender != nil || c.dialect == dialectHocuspocus) {
 		c.sendMessage(yjs.MessageSyncStep1, r.merged.Content.StateVector().Encode())
 	}
-	if m.requested != nil {
-		answer := transfer{messageType: yjs.MessageSyncStep2, update: r.encodeDifference(m.requested)}
-		if !m.isSynchronized && m.isRequestExact {
-			answer.vector = m.requested // A later one may precede updates that were on their way.
+	if request := m.requested; request != nil {
+		answer := transfer{messageType: yjs.MessageSyncStep2, update: r.encodeDifference(request.vector), memory: request.memory}
+		if !m.isSynchronized && request.isExact {
+			answer.vector = request.vector // A later one may precede updates that were on their way.
 		}
 		r.sendUpdate(c, answer)
 		m.requested, m.isSynchronized = nil, true
@@ -186,7 +208,8 @@ func (r *room) broadcastUpdate(authorID string, sizeBytes int, update *yjs.Updat
 	var header, encoded []byte
 	for c := range r.members {
 		isAuthor := c.appender != nil && (authorID == *c.appender.clientID.Load() || authorID == c.appender.firstClientID)
-		if isAuthor && (c.dialect != dialectWebsocket || sizeBytes > maxEchoBytes) || !c.member.isSynchronized {
+		needsEcho := c.member.hasRestarted || c.dialect == dialectWebsocket && sizeBytes <= maxEchoBytes
+		if isAuthor && !needsEcho || !c.member.isSynchronized {
 			continue
 		}
 		if encoded == nil {

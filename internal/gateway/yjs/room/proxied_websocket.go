@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -70,7 +71,7 @@ func (w *proxiedWebsocket) ReceiveMessage() error {
 		}
 		return w.DiscardMessage()
 	}
-	if err == nil && !w.connection.isRefused.Load() {
+	if err == nil && !w.connection.isRefused() {
 		w.upstream.Send(data)
 	}
 	return err
@@ -78,6 +79,6 @@ func (w *proxiedWebsocket) ReceiveMessage() error {
 
 // HandleEnd implements socket.Receiver. It answers a client's close frame only after the other node has answered its own.
 func (w *proxiedWebsocket) HandleEnd(err error) {
-	w.upstream.Finish()
-	w.connection.closeAfterEnd(err)
+	loss := w.upstream.Finish()
+	w.closeAfterEnd(err, cmp.Or(w.connection.refusal.Load(), loss))
 }

@@ -13,15 +13,13 @@ import (
 // closeWithError closes the socket so that the client reconnects only if that can help. It does not block.
 func (c *connection) closeWithError(failure *protocol.Error) {
 	switch {
-	case failure == nil:
-		c.socket.Close(socket.CloseNormal, "")
 	case failure.Retryable && failure.Code != protocol.CodeOverloaded && c.appender != nil:
 		// The client may leave before it learns of the close, so the updates that are on their way are still read.
 		c.countClose(failure)
 		c.socket.CloseOutput(socket.CloseTryAgainLater, failure.Error())
 	case !yprotocol.IsTerminal(failure):
 		c.closeWithCode(socket.CloseTryAgainLater, failure)
-	case c.isRefused.CompareAndSwap(false, true):
+	case c.refusal.CompareAndSwap(nil, failure):
 		c.socket.Refuse(failure)
 	}
 }

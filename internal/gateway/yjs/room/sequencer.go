@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
+	yprotocol "github.com/bivane/fabric/internal/gateway/yjs/protocol"
 	"github.com/bivane/fabric/internal/host/admission"
 )
 
@@ -38,19 +39,31 @@ type sequencer struct {
 	// memory and timer are nil unless an update is held.
 	memory *capacity.Reservation
 	timer  *time.Timer
+	// claimMemory, which may be nil, covers backlog.Claimed.
+	claimMemory *capacity.Reservation
 }
 
 func newSequencer(c *connection) *sequencer {
 	return &sequencer{connection: c, document: lockedDocument{c.room}, accepted: yjs.StateVector{}, isAnswerDue: true}
 }
 
-func (s *sequencer) handleStep1(vector yjs.StateVector) {
+// handleStep1 takes isRestart if the client may have edited offline since its last sync step 2.
+func (s *sequencer) handleStep1(vector yjs.StateVector, isRestart bool) (failure *protocol.Error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if b := &s.backlog; !b.IsOrdered && b.Claimed == nil {
+	b := &s.backlog
+	if isRestart {
+		b.IsOrdered, s.isAnswerDue = false, true
+	}
+	if b.IsOrdered || len(b.Claimed) > 0 {
+		return nil
+	}
+	s.claimMemory.Release()
+	if s.claimMemory, failure = yprotocol.ReserveVector(s.connection.handler.config.Gate, vector); failure == nil {
 		// A state vector does not show offline deletions, unless it is empty.
 		b.Claimed, b.IsOrdered = vector, len(vector) == 0
 	}
+	return failure
 }
 
 // handleStep2 takes the new part of the client's whole state, so there is nothing left to wait for.
@@ -149,6 +162,7 @@ func (s *sequencer) takeBacklog() pending.Backlog {
 	defer s.mutex.Unlock()
 	backlog := s.backlog
 	s.backlog.Held, s.isFinished = nil, true
+	s.claimMemory.Release()
 	s.releaseMemory() // heldWait continues until the queue has the backlog.
 	return backlog
 }
@@ -161,6 +175,9 @@ func (s *sequencer) hasHeldUpdates() bool {
 
 // shrinkMemory follows the removal of held updates.
 func (s *sequencer) shrinkMemory() {
+	if s.backlog.Claimed == nil {
+		s.claimMemory.Release()
+	}
 	if len(s.backlog.Held) > 0 {
 		s.memory.Resize(min(computeHeldBytes(s.backlog.Held...), s.memory.GetSizeBytes()))
 		return

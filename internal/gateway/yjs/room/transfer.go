@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -36,6 +37,8 @@ type transfer struct {
 	update      []byte
 	// vector is nil unless the update answers the first sync step 1 of the connection.
 	vector yjs.StateVector
+	// memory, which may be nil, covers vector. sendUpdate releases it.
+	memory *capacity.Reservation
 }
 
 // downloadKey identifies one client's copy of a document across its connections. The clients of one subject
@@ -49,11 +52,13 @@ type downloadKey struct {
 func (r *room) sendUpdate(c *connection, next transfer) {
 	if len(next.update) <= maxUndividedBytes {
 		r.sendToMember(c, next.messageType, next.update)
+		next.memory.Release()
 		return
 	}
 	c.member.suspended, c.member.isTransferring = r.merged.Content.StateVector(), true
 	go func() {
 		c.runTransfer(next)
+		next.memory.Release()
 		r.finishTransfer(c)
 	}()
 }
@@ -136,7 +141,7 @@ func choosePartBytes(lastBytes int, elapsed time.Duration, remainingBytes, maxBy
 func (c *connection) handleTokenEnd(failure *protocol.Error) {
 	c.room.mutex.Lock()
 	defer c.room.mutex.Unlock()
-	if c.member.isTransferring && failure.Code == protocol.CodeTokenExpired && c.isRefused.CompareAndSwap(false, true) {
+	if c.member.isTransferring && failure.Code == protocol.CodeTokenExpired && c.refusal.CompareAndSwap(nil, failure) {
 		c.member.expiry = failure
 	} else {
 		c.closeWithCode(socket.CloseTryAgainLater, failure)
@@ -158,11 +163,12 @@ func (r *room) finishTransfer(c *connection) {
 		return
 	}
 	c.member.isTransferring = false
-	if c.member.requested == nil {
+	if c.member.requested == nil || c.member.hasRestarted {
 		r.sendMissed(c, yjs.MessageUpdate)
+		r.synchronizeMember(c)
 		return
 	}
-	// The state vector of a sync step 1 that was sent meanwhile would start the same transfer again.
-	c.member.requested = nil
+	// The state vector of a sync step 1 that the same Y.Doc has sent meanwhile would start the same transfer again.
+	c.member.replaceRequest(nil)
 	r.sendMissed(c, yjs.MessageSyncStep2)
 }

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gobwas/ws"
-
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
@@ -84,25 +82,18 @@ func (h *Handler) ServeSocket(w http.ResponseWriter, r *http.Request, escapedID 
 	conn.Serve(transport)
 }
 
-// HandleEnd implements socket.Receiver. It answers a client's close frame only after the handover, so after a
-// clean close no crash of the node loses the client's updates, unless the disk had no space for them.
+// HandleEnd implements socket.Receiver. It answers a client's close frame only after the handover, so after the
+// code 1000 no crash of the node loses the client's updates.
 func (w *websocket) HandleEnd(err error) {
 	if c := w.connection; c.room == nil {
-		c.closeAfterEnd(err)
+		w.closeAfterEnd(err, c.refusal.Load())
 	} else {
-		c.leaveRoom(func() { c.closeAfterEnd(err) })
+		c.leaveRoom(func(loss *protocol.Error) { w.closeAfterEnd(err, loss) })
 	}
 }
 
-func (c *connection) closeAfterEnd(err error) {
-	if _, isViolation := errors.AsType[ws.ProtocolError](err); isViolation {
-		failure := newViolation(err)
-		c.closeWithCode(yprotocol.GetTerminalCloseCode(failure), failure)
-	} else if refusal, _ := errors.AsType[*protocol.Error](err); refusal.GetCode() == protocol.CodeOverloaded {
-		c.closeWithError(refusal)
-	} else {
-		c.closeWithError(nil)
-	}
+func (w *websocket) closeAfterEnd(err error, loss *protocol.Error) {
+	yprotocol.CloseAfterHandover(w.Conn, err, loss, w.connection.countClose)
 }
 
 // ReceiveMessage implements socket.Receiver.
@@ -113,7 +104,7 @@ func (w *websocket) ReceiveMessage() error {
 	case errors.Is(err, socket.ErrMessageTooLarge):
 		if c.appender != nil {
 			c.closeWithError(httpapi.ErrYjsUpdateTooLarge)
-		} else if !c.isRefused.Load() {
+		} else if !c.isRefused() {
 			c.sendWarning(errReadOnly)
 		}
 		return w.DiscardMessage()
@@ -131,7 +122,7 @@ func (w *websocket) ReceiveMessage() error {
 
 func (c *connection) getMessageLimit() int {
 	switch {
-	case c.isRefused.Load():
+	case c.isRefused():
 		return upload.ChunkBytes - 1 // A refused client cannot use the memory budget.
 	case c.appender == nil:
 		return MaxViewerMessageBytes

@@ -84,6 +84,28 @@ test("a deletion during the handshake does not leave the count above 0", async (
   await expect.poll(() => isSaved(provider)).toBe(true);
 });
 
+// journal/bugs/ack-crosses-count-reset.md
+test.fails("an ack that crosses forceSync confirms no later edit", async () => {
+  const provider = createProvider(
+    4,
+    createSocket(4, getCluster().nodes[0]!.client_url),
+    randomUUID(),
+  );
+  await expect.poll(() => isSaved(provider)).toBe(true);
+  getText(provider).insert(0, "first");
+  // The event precedes the handling of the first edit's ack.
+  const wasSaved = await new Promise((resolve) => {
+    provider.on("message", ({ event }: { event: MessageEvent<ArrayBuffer> }) => {
+      if (new Uint8Array(event.data).slice(-2).join() !== "8,1") return;
+      provider.off("message");
+      getText(provider).insert(0, "unsent");
+      provider.forceSync();
+      queueMicrotask(() => resolve(isSaved(provider)));
+    });
+  });
+  expect(wasSaved).toBe(false);
+});
+
 test("without a second failure domain, neither the count nor synced confirms an edit", async () => {
   const [entry, ...others] = getCluster().nodes as [ClusterNode, ...ClusterNode[]];
   const name = randomUUID();

@@ -173,7 +173,8 @@ describe("with tokens", () => {
     await expect(readText(foreign)).rejects.toMatchObject({ code: "not_found" });
   });
 
-  test.each(VERSIONS)("version %i: a provider without a token is told so", async (version) => {
+  // Version 2 is told after a timeout, which TestHocuspocusDocumentWithoutATokenIsRefusedAfterTheTimeout shortens.
+  test.each([3, 4] as const)("version %i: a provider is told of no token", async (version) => {
     const reasons: string[] = [];
     createProvider(version, createSocket(version, getUrl(3)), randomUUID(), {
       onAuthenticationFailed: ({ reason }) => reasons.push(reason),

@@ -17,7 +17,7 @@ export type Socket = version4.HocuspocusProviderWebsocket;
 type ProviderOptions = Partial<version4.CompleteHocuspocusProviderConfiguration>;
 
 /** `ws` reports a close during the handshake as an error, which a browser does not throw. */
-class QuietWebSocket extends WebSocket {
+export class QuietWebSocket extends WebSocket {
   constructor(url: string) {
     super(url);
     this.on("error", () => {});
