@@ -283,5 +283,6 @@ func SummarizeCheckpoint(replicaState *wire.ReplicaState, stored []byte) *wire.S
 func newSummary(state *wire.DocumentState, configuration *wire.Configuration, logIndex uint64) *wire.Summary {
 	return &wire.Summary{
 		Seq: state.Seq, SizeBytes: getContentBytes(state), UpdatedMs: state.TimeMs, HistoryId: location.GetHistoryID(configuration), LogIndex: logIndex,
+		ChangedIndex: state.ChangedIndex,
 	}
 }

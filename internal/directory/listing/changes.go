@@ -11,8 +11,9 @@ import (
 const (
 	// maxChangeCount is the size from which a page takes no further shard's changes.
 	maxChangeCount = 4096
-	// slowShardTimeout ends a poll that has changes. The shards that have not answered keep their positions.
-	slowShardTimeout = 1500 * time.Millisecond
+	// failedShardTimeout is how long a poll that has made progress waits for the shards whose last answer was an error. They keep
+	// their positions. It waits for every other shard, because a slow one would otherwise miss each poll.
+	failedShardTimeout = 1500 * time.Millisecond
 )
 
 // poll reads each home shard once. It needs no quorum: a deposed owner has only fewer changes.
@@ -22,6 +23,8 @@ type poll struct {
 	cursor  cursor
 	pages   [location.ShardCount]*wire.SummaryPage
 	failure *wire.Response
+	// awaitedCount is the number of shards that must still answer. The timer counts as one.
+	awaitedCount int
 	// timer is nil once the poll has ended.
 	timer *host.Timer
 }
@@ -35,15 +38,30 @@ func startPoll(started query, request *wire.ReadChanges) {
 		})
 		return
 	}
-	p.timer = p.Env.Clock.AfterFunc(slowShardTimeout, func() { p.concludePoll(false) })
+	p.timer, p.awaitedCount = p.Env.Clock.AfterFunc(failedShardTimeout, p.countAwaited), 1
+	hadFailed := p.hasFailed
+	for _, index := range p.ShardIndexes {
+		if !hadFailed[index] {
+			p.awaitedCount++
+		}
+	}
 	p.askShards(p.ShardIndexes, func(index int) *wire.Request {
 		read := &wire.ReadChanges{Filter: request.Filter, AfterPosition: p.cursor.positions[index]}
 		return &wire.Request{Operation: &wire.Request_ReadChanges{ReadChanges: read}}
 	}, func(index int, response *wire.Response) {
-		if p.pages[index] = response.SummaryPage; response.Error != nil {
+		if p.pages[index], p.hasFailed[index] = response.SummaryPage, response.Error != nil; response.Error != nil {
 			p.failure = describeFailure(index, response.Error)
 		}
+		if !hadFailed[index] {
+			p.countAwaited()
+		}
 	}, func() { p.concludePoll(true) })
+}
+
+func (p *poll) countAwaited() {
+	if p.awaitedCount--; p.awaitedCount == 0 {
+		p.concludePoll(false)
+	}
 }
 
 func (p *poll) getScope() scope {
@@ -61,6 +79,8 @@ func (p *poll) concludePoll(hasAllAnswers bool) {
 	}
 	next, result := p.cursor, &wire.SummaryPage{}
 	next.applyRevivals(&historyIDs)
+	// An error would discard the new cursor, so a poll fails only if the next one would lose nothing by that.
+	hasProgress := next.digests != p.cursor.digests
 	// A consumer that lags must not starve the last shards.
 	first := p.Env.Random.IntN(len(p.ShardIndexes))
 	for offset := range p.ShardIndexes {
@@ -73,13 +93,14 @@ func (p *poll) concludePoll(hasAllAnswers bool) {
 		}
 		result.Summaries, result.More = append(result.Summaries, page.Summaries...), result.More || page.More
 		next.positions[index] = max(next.positions[index], page.LastPosition)
+		hasProgress = hasProgress || len(page.Summaries) > 0 || page.More
 	}
-	if len(result.Summaries) == 0 && !hasAllAnswers {
+	if !hasProgress && !hasAllAnswers {
 		return
 	}
 	p.timer.Stop()
 	p.timer = nil
-	if len(result.Summaries) == 0 && p.failure != nil {
+	if !hasProgress && p.failure != nil {
 		p.finish(p.failure)
 		return
 	}

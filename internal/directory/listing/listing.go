@@ -42,6 +42,8 @@ type Querier struct {
 	Dependencies
 	queryCount   int
 	prefixCounts map[string]int
+	// hasFailed is set for each home shard whose last answer to a poll was an error.
+	hasFailed [location.ShardCount]bool
 }
 
 // NewQuerier returns a querier without queries.

@@ -37,6 +37,8 @@ type cluster struct {
 	// seqs has the seq of each live document.
 	seqs    map[string]uint64
 	idCount int
+	// extraRTT, unless it is nil, is testbed.Config.ExtraRTT.
+	extraRTT func(from, to *world.Node) time.Duration
 }
 
 func startCluster(t *testing.T, seed uint64, startsUnfinalized bool) *cluster {
@@ -44,6 +46,12 @@ func startCluster(t *testing.T, seed uint64, startsUnfinalized bool) *cluster {
 	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), seqs: map[string]uint64{}}
 	c.Cluster = testbed.New(testbed.Config{
 		World: world.Config{Seed: seed}, Sites: testbed.NewSites(siteCount), SiteRTT: func(int, int) time.Duration { return 20 * time.Millisecond },
+		ExtraRTT: func(from, to *world.Node) time.Duration {
+			if c.extraRTT == nil {
+				return 0
+			}
+			return c.extraRTT(from, to)
+		},
 		NewProgram: testbed.NewFabricFactory(fabric.Config{
 			Overlay: overlay.Config{Seeds: []string{"node0", "node1"}}, InitialShards: shardIndexes, StartsUnfinalized: startsUnfinalized,
 		}),

@@ -121,10 +121,14 @@ func (r publishRequest) appendAccepted(accepted []*wire.Summary, shard *director
 		switch {
 		case historyID != summary.HistoryId:
 			r.page.RefusedIds = append(r.page.RefusedIds, summary.DocumentId)
-		case stored == nil || summary.VerifiedHistoryId != 0 ||
-			stored.LogIndex < summary.LogIndex && (stored.Seq != summary.Seq || stored.SizeBytes != summary.SizeBytes):
+		case stored == nil || summary.VerifiedHistoryId != 0 || hasLaterChange(summary, stored):
 			accepted = append(accepted, summary)
 		}
 	}
 	return accepted
+}
+
+// hasLaterChange ignores the entries of elections and moves. A summary without ChangedIndex shows a change only by its seq or size.
+func hasLaterChange(summary, stored *wire.Summary) bool {
+	return stored.LogIndex < summary.ChangedIndex || stored.LogIndex < summary.LogIndex && (stored.Seq != summary.Seq || stored.SizeBytes != summary.SizeBytes)
 }

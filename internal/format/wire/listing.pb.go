@@ -37,8 +37,10 @@ type Summary struct {
 	Position uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
 	// The history of the home shard in which the summary is known not to lack a change that a revival has lost.
 	VerifiedHistoryId uint64 `protobuf:"varint,9,opt,name=verified_history_id,json=verifiedHistoryId,proto3" json:"verified_history_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The index of the document's last change in its log, or 0 if release 0.4.0 or an earlier one does not say.
+	ChangedIndex  uint64 `protobuf:"varint,10,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -130,6 +132,13 @@ func (x *Summary) GetPosition() uint64 {
 func (x *Summary) GetVerifiedHistoryId() uint64 {
 	if x != nil {
 		return x.VerifiedHistoryId
+	}
+	return 0
+}
+
+func (x *Summary) GetChangedIndex() uint64 {
+	if x != nil {
+		return x.ChangedIndex
 	}
 	return 0
 }
@@ -493,7 +502,7 @@ var File_bivane_wire_v1_listing_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_listing_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/listing.proto\x12\x0ebivane.wire.v1\"\x9c\x02\n" +
+	"\x1cbivane/wire/v1/listing.proto\x12\x0ebivane.wire.v1\"\xc1\x02\n" +
 	"\aSummary\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x10\n" +
@@ -507,7 +516,9 @@ const file_bivane_wire_v1_listing_proto_rawDesc = "" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x1b\n" +
 	"\tlog_index\x18\a \x01(\x04R\blogIndex\x12\x1a\n" +
 	"\bposition\x18\b \x01(\x04R\bposition\x12.\n" +
-	"\x13verified_history_id\x18\t \x01(\x04R\x11verifiedHistoryId\"I\n" +
+	"\x13verified_history_id\x18\t \x01(\x04R\x11verifiedHistoryId\x12#\n" +
+	"\rchanged_index\x18\n" +
+	" \x01(\x04R\fchangedIndex\"I\n" +
 	"\x10PublishSummaries\x125\n" +
 	"\tsummaries\x18\x01 \x03(\v2\x17.bivane.wire.v1.SummaryR\tsummaries\"\v\n" +
 	"\tSummarize\"C\n" +

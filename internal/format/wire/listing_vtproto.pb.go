@@ -33,6 +33,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.LogIndex = m.LogIndex
 	r.Position = m.Position
 	r.VerifiedHistoryId = m.VerifiedHistoryId
+	r.ChangedIndex = m.ChangedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -201,6 +202,11 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedIndex))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.VerifiedHistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedHistoryId))
@@ -617,6 +623,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.VerifiedHistoryId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VerifiedHistoryId))
 	}
+	if m.ChangedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -955,6 +964,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VerifiedHistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedIndex", wireType)
+			}
+			m.ChangedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

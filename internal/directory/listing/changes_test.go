@@ -1,0 +1,123 @@
+package listing_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/gateway/convert"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+func (c *cluster) createInShard(stem string, shardIndex int) string {
+	documentID := c.generateID(stem)
+	for location.HomeShardIndex(location.DocumentKey(documentID)) != shardIndex {
+		documentID = c.generateID(stem)
+	}
+	require.Nil(c.t, c.submitRequest(documentID, &wire.Request{Operation: &wire.Request_Create{Create: &wire.Create{}}}).Error)
+	return documentID
+}
+
+func (c *cluster) findShardOwner(shardIndex int) *world.Node {
+	return c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *world.Node) bool {
+		replica := testbed.GetFabric(node).Engine().Find(location.ShardKey(shardIndex))
+		return replica != nil && replica.IsOwner()
+	})]
+}
+
+// pollOnce reports whether the poll has a change of documentID.
+func (c *cluster) pollOnce(gateway *world.Node, follower *consumer, documentID string) bool {
+	request, _ := convert.NewChangesRequest(follower.prefix, follower.cursor)
+	page := c.Submit(gateway, follower.prefix, request).SummaryPage
+	if page != nil {
+		follower.cursor = page.Cursor
+	}
+	return slices.ContainsFunc(page.GetSummaries(), func(summary *wire.Summary) bool { return summary.DocumentId == documentID })
+}
+
+// findSeparateShards returns two home shards with different owners.
+func (c *cluster) findSeparateShards() (first, second int) {
+	for _, index := range shardIndexes {
+		c.createInShard("other/", index)
+	}
+	first = shardIndexes[0]
+	return first, shardIndexes[slices.IndexFunc(shardIndexes, func(index int) bool { return c.findShardOwner(index) != c.findShardOwner(first) })]
+}
+
+func TestChangeOfASlowShardArrivesWhileOthersKeepChanging(t *testing.T) {
+	c := startCluster(t, 1, false)
+	fastIndex, slowIndex := c.findSeparateShards()
+	for range 40 { // A poll takes four changes of each shard.
+		c.createInShard("team/", fastIndex)
+	}
+	gateway, slowOwner, follower := c.findShardOwner(fastIndex), c.findShardOwner(slowIndex), &consumer{prefix: "team"}
+	documentID := c.createInShard("team/", slowIndex)
+	c.extraRTT = func(from, to *world.Node) time.Duration {
+		if from == gateway && to == slowOwner || from == slowOwner && to == gateway {
+			return 1700 * time.Millisecond
+		}
+		return 0
+	}
+	request, _ := convert.NewListRequest("team", "", 0)
+	for range 5 { // The link learns its new RTT.
+		c.Submit(gateway, "team", request.CloneVT())
+		c.RunFor(5 * time.Second)
+	}
+	for range 5 {
+		if c.pollOnce(gateway, follower, documentID) {
+			return
+		}
+	}
+	require.Fail(t, "no poll had the change")
+}
+
+func TestPollKeepsItsProgressWhileAnotherShardIsUnavailable(t *testing.T) {
+	c := startCluster(t, 1, false)
+	workingIndex, failingIndex := c.findSeparateShards()
+	for range 1100 { // A page skips at most 1,024 documents of the same tenant.
+		c.createInShard("team/sales/", workingIndex)
+	}
+	documentID := c.createInShard("team/legal/", workingIndex)
+	gateway := c.findShardOwner(workingIndex)
+	// The failing shard loses three voters, of which the working one shares at most two.
+	hasVoter := func(node *world.Node, shardIndex int) bool {
+		return testbed.GetFabric(node).Engine().Catalog().FindState(location.ShardKey(shardIndex)) != nil
+	}
+	var ownVoters, sharedVoters []*world.Node
+	for _, node := range c.Nodes() {
+		if node != gateway && hasVoter(node, failingIndex) && hasVoter(node, workingIndex) {
+			sharedVoters = append(sharedVoters, node)
+		} else if node != gateway && hasVoter(node, failingIndex) {
+			ownVoters = append(ownVoters, node)
+		}
+	}
+	require.NotEmpty(t, ownVoters)
+	for _, node := range slices.Concat(ownVoters, sharedVoters)[:3] {
+		node.Pause()
+	}
+	request, _ := convert.NewChangesRequest("empty", "")
+	for range 3 { // An owner without a quorum answers until it notices that.
+		c.RunFor(5 * time.Second)
+		c.Submit(gateway, "empty", request.CloneVT())
+	}
+	require.NotNil(t, c.Submit(gateway, "empty", request).Error)
+	follower := &consumer{prefix: "team/legal"}
+	require.True(t, c.pollOnce(gateway, follower, documentID) || c.pollOnce(gateway, follower, documentID))
+}
+
+func TestSnapshotOfTheSameSeqAndSizeIsAChange(t *testing.T) {
+	c := startCluster(t, 1, false)
+	documentID, follower := c.createDocument("team/"), &consumer{prefix: "team", seqs: map[string]uint64{}}
+	c.appendEdit(documentID)
+	for _, data := range []string{"first", "other"} {
+		snapshot := &wire.Snapshot{Seq: 1, Data: []byte(data)}
+		require.Nil(t, c.submitRequest(documentID, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}).Error)
+		c.RunFor(30 * time.Second)
+		require.Equal(t, 1, c.catchUp(follower), data)
+	}
+}
