@@ -111,11 +111,15 @@ func (t *clientTable) recordAccepted(author *client, edit *wire.Edit, isLarge bo
 	author.subject, author.acceptedClientSeq = edit.Subject, edit.ClientSeq
 }
 
-func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable, isLarge bool) {
+// recordApplied returns an error if edit does not continue its client's window (I4). The edit is committed, so the
+// window then starts again with it. A panic would stop every replica, and again at each start.
+func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable, isLarge bool) (violation error) {
 	author := t.findClient(edit.ClientId)
 	isStart, previousBytes := author.appliedClientSeq == 0, author.getPermanentBytes()
 	if edit.ClientSeq != author.appliedClientSeq+1 && (!isStart || !t.canStartAnywhere(author.id)) {
-		panic(fmt.Sprintf("edit %d violates I4: it has client_seq %d, but the last applied one is %d", edit.Seq, edit.ClientSeq, author.appliedClientSeq))
+		violation = fmt.Errorf("edit %d violates I4: it has client_seq %d, but the last applied one is %d", edit.Seq, edit.ClientSeq, author.appliedClientSeq)
+		author.clearWindow()
+		isStart = true
 	}
 	if author.acceptedCount == 0 {
 		t.recordAccepted(author, edit, isLarge)
@@ -132,6 +136,7 @@ func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable, isLarge bool) 
 	t.counts.PermanentBytes += max(author.getPermanentBytes(), previousBytes) - previousBytes
 	t.unsweptEditCount++
 	t.recordChange(author.id, edit.Seq)
+	return violation
 }
 
 // canStartAnywhere reports whether a window of clientID may start above client_seq 1, because it continues

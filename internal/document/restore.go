@@ -108,7 +108,7 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 	case len(pipeline.batches) > 0:
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the previous part is not committed yet")
 	}
-	if failure := s.checkRestoredParking(part.ParkedUpdates); failure != nil {
+	if failure := cmp.Or(checkRestoredWatermarks(request, part, state), s.checkRestoredParking(part.ParkedUpdates)); failure != nil {
 		return failure
 	}
 	pipeline.stopIndex()
@@ -147,6 +147,26 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 	return nil
 }
 
+// CheckFirstPart refuses what request, which may be nil, shows to be out of range by itself. A part that the owner
+// refuses has already created its document, which serves nobody until a restore finishes.
+func CheckFirstPart(request *wire.Restore) *wire.Error {
+	if request.GetPart() == nil || request.PartIndex > 0 {
+		return nil
+	}
+	return checkRestoredWatermarks(request, request.Part, &wire.DocumentState{})
+}
+
+// checkRestoredWatermarks refuses the last part if windows would have expired beyond the document's last seq.
+func checkRestoredWatermarks(request *wire.Restore, part *wire.DocumentPart, state *wire.DocumentState) *wire.Error {
+	retention, lastSeq := state.ClientRetention, state.Seq+part.Snapshot.GetSeq()+uint64(len(part.Edits))
+	expiredSeq := max(part.ExpiredSeq, part.ExpiredRequestSeq, retention.GetExpired().GetSeq(), retention.GetExpiredRequests().GetSeq())
+	if isLastPart(request) && expiredSeq > lastSeq {
+		return wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST,
+			"expired_seq or expired_request_seq is %d, and the document's last seq is %d", expiredSeq, lastSeq)
+	}
+	return nil
+}
+
 func (s *Split) checkRestoredParking(updates []*wire.ParkedUpdate) *wire.Error {
 	for index, update := range updates {
 		_, err := parseParkedUpdate(update)
@@ -160,8 +180,11 @@ func (s *Split) checkRestoredParking(updates []*wire.ParkedUpdate) *wire.Error {
 	return nil
 }
 
+// maxRestoredSeq is the last integer that JavaScript represents exactly. No later seq of the document can overflow.
+const maxRestoredSeq = 1<<53 - 1
+
 func continuesState(part *wire.DocumentPart, state *wire.DocumentState) bool {
-	if part.Snapshot != nil && (state.Seq > 0 || part.Snapshot.Seq == 0) || len(part.Clients) > 0 && state.Seq > 0 {
+	if part.Snapshot != nil && (state.Seq > 0 || part.Snapshot.Seq == 0 || part.Snapshot.Seq > maxRestoredSeq) || len(part.Clients) > 0 && state.Seq > 0 {
 		return false
 	}
 	for _, history := range part.Clients {

@@ -173,7 +173,9 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 		s.state.EditBytes += getEditBytes(command, edit)
 		// A restored window may already include the edit.
 		if command.Restore == nil || s.clients.prepareRestoredEdit(edit) {
-			s.clients.recordApplied(edit, isEditExpirable(command, index), command.LargeEdit != nil)
+			if err := s.clients.recordApplied(edit, isEditExpirable(command, index), command.LargeEdit != nil); err != nil {
+				s.env.Logger.Error("a committed edit does not continue its client's window", "client_id", edit.ClientId, "error", err)
+			}
 		}
 	}
 	if command.Snapshot != nil {

@@ -39,6 +39,10 @@ func (s *Split) canRebuildWindows() bool { return s.clients.getExpiredSeq() > s.
 func (s *Split) redirectAfterRebuild(reply func(*wire.Response)) {
 	p := s.getPipeline()
 	if p.rebuild == nil {
+		// A restore by release 0.4.0 may have stored a watermark beyond the last edit.
+		if p.state.ClientRetention.Expired.Seq > s.state.Seq {
+			p.lowerWatermark(s.state.Seq, nil)
+		}
 		p.rebuild = &windowRebuild{endSeq: p.state.ClientRetention.Expired.Seq, editCount: maxRebuildEditCount}
 		p.rebuild.timer = s.env.Clock.NewTimer(func() {
 			if !s.log.TryRead(s.runRebuildStep) {
@@ -84,8 +88,13 @@ func (s *Split) runRebuildStep() {
 	if len(histories) == 0 && rebuild.endSeq > s.state.SnapshotSeq {
 		return
 	}
-	command, next := s.pipeline.reserveBatch(maxBatchBytes+1+len(histories)*editOverheadBytes), s.pipeline.copyRetention()
-	next.Expired = &wire.Watermark{Seq: rebuild.endSeq}
+	p.lowerWatermark(rebuild.endSeq, histories)
+}
+
+// lowerWatermark proposes that windows have expired only up to seq. histories are those of the later edits.
+func (p *pipeline) lowerWatermark(seq uint64, histories []*wire.ClientHistory) {
+	command, next := p.reserveBatch(maxBatchBytes+1+len(histories)*editOverheadBytes), p.copyRetention()
+	next.Expired = &wire.Watermark{Seq: seq}
 	p.state.ClientRetention, command.ClientRetention, command.RebuiltClients = next, next, histories
 }
 

@@ -2,6 +2,7 @@
 package documenttest
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -25,6 +26,7 @@ type Group struct {
 // NewGroup returns an empty document in a cluster whose version is not finalized.
 func NewGroup() *Group {
 	g := &Group{Env: &host.Environment{Self: &wire.Node{Site: "site"}, Clock: host.NewClock(time.Time{})}, values: memoryValues{}}
+	g.Env.Logger = slog.New(slog.DiscardHandler)
 	g.Env.Allocate = func(capacityBytes int, done func([]byte)) {
 		g.Env.Clock.Schedule(0, func() { done(make([]byte, 0, capacityBytes)) })
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -70,7 +71,9 @@ func (e *Executor) runCall(call *wire.MaintenanceCall, done func(*wire.Maintenan
 		respond(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "%v", err))
 		return
 	}
-	switch {
+	switch refusal := document.CheckFirstPart(call.GetRequest().GetRestore()); {
+	case refusal != nil:
+		respond(&wire.Response{Error: refusal})
 	case call.GetRequest().GetResidency() != nil && !e.Env.ClusterVersion.IsFinalized():
 		respond(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "%v", e.Env.ClusterVersion.CheckFeature("residency")))
 	case call.GetGetClusterId():
