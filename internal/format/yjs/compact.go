@@ -51,6 +51,16 @@ func (d *Document) HasDiscardedContent() bool { return d.hasDiscarded }
 
 // EncodeDifference returns a compact update with the elements above vector and with all deletions.
 func (d *Document) EncodeDifference(vector StateVector) []byte {
+	return d.buildDifference(vector).joinParts(d.Yield)
+}
+
+// FindDiscardedContent is HasDiscardedContent after an encoding of the whole document, whose result it does not allocate.
+func (d *Document) FindDiscardedContent() bool {
+	d.buildDifference(nil)
+	return d.hasDiscarded
+}
+
+func (d *Document) buildDifference(vector StateVector) *rope {
 	clients, sectionCount := sortClients(d.clients), uint64(0)
 	for client, state := range d.clients {
 		state.sortBlocks()
@@ -72,7 +82,7 @@ func (d *Document) EncodeDifference(vector StateVector) []byte {
 		}
 	}
 	buffer.tail = appendDeletions(buffer.tail, d.listDeletions(clients))
-	return buffer.joinParts(d.Yield)
+	return &buffer
 }
 
 // joinBlocks gives joiner its client's elements from clock on. Deleted ones become tombstones, which
@@ -185,7 +195,7 @@ func (d *Document) IsChangedBy(update *Update) bool {
 	}
 	collected := d.Clone()
 	collected.KeepsDeleted = false
-	collected.EncodeDifference(nil)
+	collected.buildDifference(nil)
 	return !collected.Subtract(added).IsEmpty()
 }
 

@@ -28,6 +28,9 @@ func (c Cost) GetEncodingBytes() int {
 // GetPeakBytes returns the memory during an encoding.
 func (c Cost) GetPeakBytes() int { return c.RetainedBytes + c.GetEncodingBytes() }
 
+// GetCheckBytes returns the memory during Document.FindDiscardedContent, which is that of an encoding without its result.
+func (c Cost) GetCheckBytes() int { return c.GetPeakBytes() - c.encodedBytes }
+
 // MeasureUpdate returns the cost of parsing data, which may be several updates, without allocating it. That of invalid
 // data ends at the error. yield may be nil.
 func MeasureUpdate(data []byte, yield func()) Cost {

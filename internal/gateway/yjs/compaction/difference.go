@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -34,14 +35,18 @@ func (h *Handler) MergePage(
 	if vector == nil {
 		return h.eraser.checkPage(ctx, options.DocumentID, getEditor(options), head)
 	}
-	failure = h.merger.useDocument(ctx, options.DocumentID, head, func(merged *sharedMerge) {
+	loadFailure := h.merger.useDocument(ctx, options.DocumentID, head, func(merged *sharedMerge) {
 		if !merged.loaded.IsCompactable() {
+			return
+		}
+		if failure = merged.reserveEncoding(ctx); failure != nil {
 			return
 		}
 		if page = newSnapshotPage(head, merged.encodeDifference(vector)); merged.loaded.InvalidCount > 0 {
 			page.InvalidSeq = new(merged.loaded.FirstInvalidSeq)
 		}
 	})
+	failure = cmp.Or(loadFailure, failure)
 	// A node that cannot decode the document can still pass it on.
 	if failure.GetCode() == protocol.CodeOverloaded && (head.Flags&wire.FlagKeepDeleted != 0 || isCompacted(head)) {
 		return nil, nil

@@ -121,7 +121,10 @@ func (e *eraser) checkPage(
 			}
 		case mayReceiveDeletedContent(&merged.loaded.Content, head, version, editor):
 			var snapshot *wire.Snapshot
-			if snapshot, failure = merged.encodeSnapshot(); failure == nil {
+			if failure = merged.reserveEncoding(ctx); failure == nil {
+				snapshot, failure = merged.encodeSnapshot()
+			}
+			if failure == nil {
 				page = newSnapshotPage(head, snapshot)
 			}
 			e.handler.compactor.scheduleErasure(documentID)

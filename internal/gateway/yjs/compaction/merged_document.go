@@ -124,10 +124,19 @@ type loadOptions struct {
 	keepsDeleted bool
 	// memory grows by the peak of the merge, which lets the caller encode it. The caller releases it.
 	memory *mergeMemory
+	// isForCheck omits the result of an encoding from that peak.
+	isForCheck bool
 	// prepare, unless it is nil, runs when the first page has arrived, and may end the read.
 	prepare func() *protocol.Error
 	// visit may be nil.
 	visit EntryVisitor
+}
+
+func (o *loadOptions) reserveMerge(ctx context.Context, cost yjs.Cost) *protocol.Error {
+	if o.isForCheck {
+		return o.memory.resizeReservation(ctx, cost.GetCheckBytes())
+	}
+	return o.memory.reserveDocument(ctx, cost)
 }
 
 // readPage returns the next page of loaded once the mergeQueue permits decoding it.
@@ -179,7 +188,7 @@ func (h *Handler) loadDocument(ctx context.Context, options loadOptions) (*loade
 			loaded.snapshotSeq, loaded.snapshotBytes, loaded.source.SnapshotIndex = page.Snapshot.Seq, len(page.Snapshot.Data), page.SnapshotIndex
 		}
 		if pagememo.IsLarge(page) {
-			if failure := options.memory.reserveDocument(ctx, loaded.Content.GetCost().Add(MeasurePage(page, worker))); failure != nil {
+			if failure := options.reserveMerge(ctx, loaded.Content.GetCost().Add(MeasurePage(page, worker))); failure != nil {
 				return nil, failure
 			}
 			loaded.ApplyPage(page, worker, options.visit)
@@ -190,7 +199,7 @@ func (h *Handler) loadDocument(ctx context.Context, options loadOptions) (*loade
 			loaded.format = formatOpaque
 		}
 		options.memory.recordShare(loaded.Content.MemoryBytes())
-		if failure := options.memory.reserveDocument(ctx, loaded.Content.GetCost()); failure != nil {
+		if failure := options.reserveMerge(ctx, loaded.Content.GetCost()); failure != nil {
 			return nil, failure
 		}
 		if loaded.Seq >= loaded.lastSeq || loaded.format == formatOpaque {

@@ -49,6 +49,8 @@ type sharedMerge struct {
 	memory         *mergeMemory
 	invalidEntries []*wire.Edit
 	hasRepetition  bool
+	// isChecked is set once all of loaded has been searched for deleted content.
+	isChecked bool
 	// snapshot is nil or the encoding of all of loaded, which its readers share.
 	snapshot *wire.Snapshot
 }
@@ -114,7 +116,7 @@ func (m *merger) extendDocument(merged *sharedMerge, head *wire.Page) {
 	h := m.handler
 	options := loadOptions{
 		documentID: merged.key.documentID, historyID: merged.key.historyID, first: &wire.Read{},
-		memory: merged.memory, worker: h.config.Gate.NewWorker(admission.Read), visit: merged.visitEntry,
+		memory: merged.memory, worker: h.config.Gate.NewWorker(admission.Read), visit: merged.visitEntry, isForCheck: true,
 	}
 	// A snapshot may have replaced invalid entries since, so such a merge starts again.
 	if merged.loaded != nil && merged.loaded.InvalidCount == 0 {
@@ -122,7 +124,7 @@ func (m *merger) extendDocument(merged *sharedMerge, head *wire.Page) {
 	} else if merged.invalidEntries = nil; startsDocument(head) {
 		options.firstPage = head
 	}
-	merged.snapshot = nil
+	merged.snapshot, merged.isChecked = nil, false
 	merged.loaded, merged.failure = h.loadDocument(h.ctx, options)
 	if merged.failure == nil {
 		// A merge that is complete must not hold up those in the mergeQueue.
@@ -148,6 +150,11 @@ func (d *sharedMerge) visitEntry(entry *wire.Edit, update, added *yjs.Update) {
 	}
 }
 
+// reserveEncoding precedes encodeDifference and encodeSnapshot. A reader that gets the stored edits needs no such memory.
+func (d *sharedMerge) reserveEncoding(ctx context.Context) *protocol.Error {
+	return d.memory.reserveDocument(ctx, d.loaded.Content.GetCost())
+}
+
 // encodeDifference returns the snapshot for a reader that has the elements below vector.
 func (d *sharedMerge) encodeDifference(vector yjs.StateVector) *wire.Snapshot {
 	if len(vector) > 0 {
@@ -171,6 +178,9 @@ func (d *sharedMerge) encodeSnapshot() (*wire.Snapshot, *protocol.Error) {
 
 // hasDeletedContent reports whether a compaction would discard content.
 func (d *sharedMerge) hasDeletedContent() bool {
-	d.encodeDifference(nil) // Only an encoding finds the deletions that Yjs derives.
+	if d.snapshot == nil && !d.isChecked {
+		d.loaded.Content.FindDiscardedContent() // Only an encoding finds the deletions that Yjs derives.
+		d.isChecked = true
+	}
 	return !d.loaded.Content.KeepsDeleted && (d.loaded.Content.HasDiscardedContent() || d.hasRepetition)
 }
