@@ -34,11 +34,13 @@ var errPresenceFull = protocol.NewError(protocol.CodePresenceTooLarge,
 
 // session is one client's open document.
 type session struct {
-	feed     *feed
-	options  service.OpenOptions
-	listener service.Listener
-	appends  appendQueue
-	presence presenceEdge
+	feed *feed
+	// feedIndex is the position in feed.sessions, until the session is closed.
+	feedIndex int
+	options   service.OpenOptions
+	listener  service.Listener
+	appends   appendQueue
+	presence  presenceEdge
 	// presenceReader is nil unless the session receives presence and its feed has any.
 	presenceReader *broadcast.Reader[*wire.Presence]
 	// broadcasts is nil until the session sends one.
@@ -75,7 +77,7 @@ func (m *Manager) Open(options service.OpenOptions, listener service.Listener) s
 			manager: m, key: gatewayFeed.key, historyID: options.HistoryID, routeToken: options.RouteToken, tenant: options.Tenant, residency: options.Residency,
 		},
 	}
-	gatewayFeed.sessions = append(gatewayFeed.sessions, opened)
+	opened.feedIndex, gatewayFeed.sessions = len(gatewayFeed.sessions), append(gatewayFeed.sessions, opened)
 	if options.Editor {
 		opened.personID = wire.ComputePersonID(options.Subject, options.ClientID)
 		gatewayFeed.countEditor(1)
@@ -303,9 +305,16 @@ func (s *session) Close() {
 	s.writer = writerOpen{}
 	s.stopReadTimer()
 	s.feed.manager.sessionCount--
-	s.feed.sessions = slices.DeleteFunc(s.feed.sessions, func(other *session) bool { return other == s })
+	s.feed.removeSession(s)
 	if s.options.Editor {
 		s.feed.countEditor(-1)
 	}
 	s.feed.reportInterest()
+}
+
+// removeSession moves the last session to the index of removed, so that the departure of a crowd takes linear time.
+func (f *feed) removeSession(removed *session) {
+	lastIndex := len(f.sessions) - 1
+	f.sessions[removed.feedIndex], f.sessions[lastIndex].feedIndex = f.sessions[lastIndex], removed.feedIndex
+	f.sessions = slices.Delete(f.sessions, lastIndex, lastIndex+1)
 }
