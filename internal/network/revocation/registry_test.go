@@ -1,6 +1,7 @@
 package revocation_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
@@ -160,4 +163,29 @@ func TestMalformedOrFutureRevocationIsNotStored(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Len(t, c.observers[node], 1)
 	require.Contains(t, c.observers[node], [2]string{"eve", ""})
+}
+
+func TestEditThatWaitedAtAnIsolatedNodeIsRefusedAfterARevocation(t *testing.T) {
+	c := startCluster(t, 5)
+	nodes, documentID := c.Nodes(), "team/0"
+	for index := 1; location.HomeShardIndex(location.DocumentKey(documentID)) != 0; index++ {
+		documentID = fmt.Sprint("team/", index)
+	}
+	newAppend := func(clientSeq uint64) *wire.Request {
+		edits := &wire.Append{ClientId: "editor", Subject: "ann", FirstClientSeq: clientSeq, Edits: [][]byte{[]byte("edit")}}
+		return &wire.Request{Operation: &wire.Request_Append{Append: edits}}
+	}
+	require.Nil(t, c.Submit(nodes[9], documentID, newAppend(1)).Error)
+	partition := c.Isolate(nodes[:2]...)
+	require.Nil(t, c.revokeSubject(nodes[9], "ann", 1))
+	require.Empty(t, c.observers[nodes[0]], "the gateway would refuse the edit")
+	var response *wire.Response
+	testbed.ConnectTo(nodes[0]).Submit(documentID, newAppend(2), func(answer *wire.Response) { response = answer })
+	partition.Heal()
+	require.True(t, c.RunUntil(time.Minute, func() bool { return response != nil }))
+	var symptom error
+	if response.Error == nil {
+		symptom = errors.New("the owner has stored an edit that was made after the answer to the revocation")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

@@ -1,6 +1,7 @@
 package auth_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/auth/authtest"
 )
@@ -78,4 +80,21 @@ func TestTokenThatCouldOutliveARevocationIsRefused(t *testing.T) {
 	}
 	monitor := issuer.SignClaims(auth.Claims{Prefix: new(""), Permissions: []auth.Permission{auth.Monitor}}, 8760*time.Hour)
 	require.Empty(t, getRefusalCode(verifier.AuthorizeMonitoring(monitor)))
+}
+
+func TestLongTokenWithoutAnIssueTimeStaysRefusedAfterItsRevocationHasExpired(t *testing.T) {
+	issuer, now := authtest.NewIssuer(t), time.Now()
+	verifier, err := auth.NewVerifier(auth.Config{
+		KeyFiles: []string{issuer.PublicKeyFile}, GetMaxLifetime: func() time.Duration { return time.Hour }, ReadClock: func() time.Time { return now },
+	})
+	require.NoError(t, err)
+	token := issuer.SignClaims(newAdminClaims("ann", nil), 10*time.Hour)
+	verifier.AddRevocation("ann", "", now.Unix())
+	now = now.Add(9*time.Hour + 30*time.Minute)
+	verifier.RemoveRevocation("ann", "")
+	var symptom error
+	if _, refusal := verifier.Authorize(token, "a", auth.Write); refusal == nil {
+		symptom = errors.New("the token is accepted in its last max_token_lifetime")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
