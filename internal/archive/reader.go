@@ -99,7 +99,7 @@ func locateVersion(split *document.Split, read *wire.HistoryRead, head *wire.His
 // ReadHistory runs both steps for a request of this node's gateway. The response has a page or versions.
 func (r *Reader) ReadHistory(documentID string, request *wire.Request, done func(*wire.Response)) {
 	h := &historyRead{Reader: r, documentID: documentID, read: request.GetHistoryRead(), done: done, receivedAt: r.env.Clock.Now() - request.GetElapsed()}
-	h.acceptsInterim = request.AcceptsInterim
+	h.acceptsInterim, h.tenant = request.AcceptsInterim, request.Tenant
 	r.service.Submit(documentID, request, func(response *wire.Response) {
 		switch h.head = response.HistoryHead; {
 		case response.Error != nil:
@@ -120,6 +120,7 @@ type historyRead struct {
 	receivedAt     time.Duration
 	done           func(*wire.Response)
 	acceptsInterim bool
+	tenant         uint32
 }
 
 func (h *historyRead) finishPage(seq uint64, snapshot *wire.Snapshot, edits []*wire.Edit) {
@@ -171,7 +172,7 @@ func (h *historyRead) queryArchive(partial *wire.Page, deadline time.Duration) {
 	}
 	archivers := h.registry.getSet(h.head.Residency)
 	call := archivers.newCall(h.documentID)
-	call.Query = query
+	call.Query, call.Tenant = query, h.tenant
 	archivers.submitCall(call, deadline, func(response *wire.Response) {
 		page, fragment := response.Page, response.Fragment
 		if page == nil {

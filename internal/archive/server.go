@@ -25,7 +25,7 @@ type Server struct {
 	// buckets is empty unless the node is an archiver.
 	buckets                map[string]*bucket
 	statistics             *Statistics
-	writeCount, queryCount int
+	writeSlots, querySlots admission.Slots
 }
 
 // HandleCall answers an ArchiveCall.
@@ -34,9 +34,10 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 	reply := func(response *wire.Response) {
 		from.Reply(message, &wire.Message{Body: &wire.Message_ArchiveResult{ArchiveResult: &wire.ArchiveResult{Response: response}}})
 	}
-	count, maxCount, class, sizeBytes := &s.writeCount, maxWriteCount, admission.Background, callBytes+2*call.SizeVT()
+	tenant := admission.Tenant(call.Tenant)
+	slots, maxCount, class, sizeBytes := &s.writeSlots, maxWriteCount, admission.Background, callBytes+2*call.SizeVT()
 	if call.Query != nil {
-		count, maxCount, class, sizeBytes = &s.queryCount, maxQueryCount, admission.Read, queryBytes
+		slots, maxCount, class, sizeBytes = &s.querySlots, maxQueryCount, admission.Read, queryBytes
 	} else if call.IsBackfill {
 		maxCount = maxBackfillWriteCount
 	}
@@ -48,11 +49,11 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 	case call.Name != nil && (call.Object == nil || !object.IsValidKind(call.Name)), call.Query != nil && (call.Query.Read == nil || call.Query.Head == nil):
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the call to the archiver is incomplete"))
 		return
-	case *count >= maxCount || !s.admitCall(class, sizeBytes):
-		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "archiver %q is overloaded, with %d such calls in progress", s.env.Self.Name, *count))
+	case !slots.CanTake(tenant, maxCount) || !s.admitCall(class, sizeBytes):
+		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "archiver %q is overloaded, with %d such calls in progress", s.env.Self.Name, slots.GetCount()))
 		return
 	}
-	*count++
+	slots.Take(tenant)
 	var response *wire.Response
 	var storedBytes int
 	now := s.env.Clock.WallTime()
@@ -63,7 +64,7 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 			response, storedBytes = writeObject(target.store, clusterID, call, now)
 		}
 	}, func() {
-		*count--
+		slots.Release(tenant)
 		s.env.Admission.Release(class, sizeBytes)
 		if response.Error.IsRetryable() {
 			s.statistics.StoreErrorCount++

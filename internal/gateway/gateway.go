@@ -129,7 +129,7 @@ func New(config Config) (*Gateway, error) {
 	downloads := download.Source{Service: config.Service, Gate: config.Gate, ClusterVersion: config.ClusterVersion}
 	g.documents = httpapi.New(httpapi.Config{
 		Yjs: g.compaction, Service: g.compaction.ClientService(), Verifier: config.Verifier, Gate: config.Gate, CountError: countError,
-		IsStopping: g.shuttingDown.Load, Downloads: downloads,
+		IsStopping: g.shuttingDown.Load, Downloads: downloads, Hub: g.hub,
 	})
 	g.native = native.New(native.Config{
 		Service: g.compaction.ClientService(), Verifier: config.Verifier, Hub: g.hub, Site: config.Site, Node: config.Node,

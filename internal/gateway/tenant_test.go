@@ -1,8 +1,11 @@
 package gateway_test
 
 import (
+	"bufio"
 	"fmt"
+	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,6 +106,28 @@ func TestTenantLeavesConnectionsToOthers(t *testing.T) {
 	s := f.dialSocket()
 	s.sendMessages(fmt.Sprintf(`id: 1 request { document_id: "greedy" token: %q read {} }`, greedyToken))
 	require.Equal(t, protocol.CodeOverloaded, readUntil(s, (*protocol.ServerMessage).GetGoAway).Code)
+}
+
+func TestWaitingHTTPRequestsCountTowardTheConnectionsOfTheirTenant(t *testing.T) {
+	t.Parallel()
+	const maxSockets, expectedShare = 100, 97
+	issuer := authtest.NewIssuer(t)
+	f := startGateway(t, gateway.Config{Verifier: issuer.Verifier, Limits: socket.Limits{MaxSockets: maxSockets}})
+	greedyToken := issueTenantToken(issuer, "greedy")
+	for range expectedShare {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(f.URL, "http://"))
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "POST /v1/docs/greedy/edits HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"+
+			"Expect: 100-continue\r\nContent-Length: 1\r\n\r\n", greedyToken)
+		require.NoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusContinue, response.StatusCode)
+	}
+	f.requireOutcome("429 overloaded", "PUT /v1/docs/greedy", "", "Authorization: Bearer "+greedyToken)
+	require.Equal(t, http.StatusTooManyRequests, f.dialYjs(t, "greedy", greedyToken))
+	f.requireOutcome("201 ", "PUT /v1/docs/other", "", "Authorization: Bearer "+issueTenantToken(issuer, "other"))
 }
 
 func TestYjsMessagesUseTheShareOfTheirTenant(t *testing.T) {

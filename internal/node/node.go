@@ -322,7 +322,7 @@ func (n *node) startGateway(context.Context) error {
 		IsSlowerThanSite: n.state.isSlowerThanSite.Load,
 		IsRecovering:     func() bool { return n.state.readinessRefusal.Load() == refusalRecovering },
 		Verifier:         n.secrets.verifier, AllowedOrigins: n.config.AllowedOrigins,
-		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MessagesPerSecond: n.config.MessagesPerSecond},
+		Limits: socket.Limits{MaxConnections: n.getMaxWebSockets(), MaxSockets: n.descriptors.clientConnections, MessagesPerSecond: n.config.MessagesPerSecond},
 		Logger: n.logger, Registerer: n.metrics.registry, YjsQueue: queue, ProxyNetwork: proxyNetwork{n}, ClusterVersion: &n.env.ClusterVersion,
 	})
 	if err != nil {

@@ -40,7 +40,7 @@ type Dependencies struct {
 // Querier runs the listings and the polls of a gateway.
 type Querier struct {
 	Dependencies
-	queryCount   int
+	slots        admission.Slots
 	prefixCounts map[string]int
 	// hasFailed is set for each home shard whose last answer to a poll was an error.
 	hasFailed [location.ShardCount]bool
@@ -60,14 +60,15 @@ func NewQuerier(dependencies Dependencies) *Querier {
 // Submit runs request, whose operation is ListDocuments or ReadChanges. It calls done once, in a later event.
 func (q *Querier) Submit(request *wire.Request, done func(*wire.Response)) {
 	prefix := cmp.Or(request.GetListDocuments().GetFilter(), request.GetReadChanges().GetFilter()).GetPrefix()
-	if failure := q.checkQuery(prefix); failure != nil {
+	tenant := admission.Tenant(request.Tenant)
+	if failure := q.checkQuery(prefix, tenant); failure != nil {
 		q.Env.Clock.Schedule(0, func() { done(&wire.Response{Error: failure}) })
 		return
 	}
-	q.queryCount++
+	q.slots.Take(tenant)
 	q.prefixCounts[prefix]++
 	started := query{Querier: q, receivedAt: q.Env.Clock.Now() - request.GetElapsed(), finish: func(response *wire.Response) {
-		q.queryCount--
+		q.slots.Release(tenant)
 		if q.prefixCounts[prefix]--; q.prefixCounts[prefix] == 0 {
 			delete(q.prefixCounts, prefix)
 		}
@@ -80,13 +81,13 @@ func (q *Querier) Submit(request *wire.Request, done func(*wire.Response)) {
 	}
 }
 
-func (q *Querier) checkQuery(prefix string) *wire.Error {
+func (q *Querier) checkQuery(prefix string, tenant admission.Tenant) *wire.Error {
 	switch {
 	case !q.Env.ClusterVersion.IsFinalized():
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "listings and the change feed start when `bivane upgrade finalize` has run")
-	case q.queryCount >= maxQueryCount || q.prefixCounts[prefix] >= maxPrefixQueryCount:
+	case !q.slots.CanTake(tenant, maxQueryCount) || q.prefixCounts[prefix] >= maxPrefixQueryCount:
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_OVERLOADED,
-			"the node runs at most %d listings and polls, and %d for one prefix", maxQueryCount, maxPrefixQueryCount)
+			"the node runs at most %d listings and polls, a share of those for one tenant, and %d for one prefix", maxQueryCount, maxPrefixQueryCount)
 	default:
 		return nil
 	}

@@ -280,3 +280,20 @@ func TestDocumentsFromBeforeTheFinalizationReachTheFeedWithoutBeingLoaded(t *tes
 	c.catchUp(follower)
 	require.Equal(t, c.seqs, follower.seqs)
 }
+
+func TestTenantLeavesListingsToOthers(t *testing.T) {
+	c := startCluster(t, 1, false)
+	node, refusedCounts, pendingCount := c.Nodes()[0], map[uint32]int{}, 0
+	for index := range 41 {
+		prefix := fmt.Sprintf("project-%d/", index)
+		request, _ := convert.NewListRequest(prefix, "", 1)
+		request.Tenant, pendingCount = uint32(1+index/40), pendingCount+1
+		testbed.ConnectTo(node).Submit(prefix, request, func(response *wire.Response) {
+			if pendingCount--; response.Error != nil {
+				refusedCounts[request.Tenant]++
+			}
+		})
+	}
+	require.True(t, c.RunUntil(time.Minute, func() bool { return pendingCount == 0 }))
+	require.Equal(t, map[uint32]int{1: 16}, refusedCounts)
+}

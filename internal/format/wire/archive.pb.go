@@ -439,7 +439,9 @@ type ArchiveCall struct {
 	Residency string `protobuf:"bytes,5,opt,name=residency,proto3" json:"residency,omitempty"`
 	ArchiveId uint64 `protobuf:"fixed64,6,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	// The archiver refuses such an upload first.
-	IsBackfill    bool `protobuf:"varint,7,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
+	IsBackfill bool `protobuf:"varint,7,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
+	// Request.tenant, for a query.
+	Tenant        uint32 `protobuf:"fixed32,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +523,13 @@ func (x *ArchiveCall) GetIsBackfill() bool {
 		return x.IsBackfill
 	}
 	return false
+}
+
+func (x *ArchiveCall) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
 }
 
 // HistoryQuery is a read of the archive, after the document's owner has confirmed head.
@@ -674,7 +683,7 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"owner_site\x18\x04 \x01(\tR\townerSite\x12\x1c\n" +
 	"\tresidency\x18\x05 \x01(\tR\tresidency\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x126\n" +
-	"\tancestors\x18\a \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\"\xa7\x02\n" +
+	"\tancestors\x18\a \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\"\xbf\x02\n" +
 	"\vArchiveCall\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +
@@ -685,7 +694,8 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"archive_id\x18\x06 \x01(\x06R\tarchiveId\x12\x1f\n" +
 	"\vis_backfill\x18\a \x01(\bR\n" +
-	"isBackfill\"\x88\x01\n" +
+	"isBackfill\x12\x16\n" +
+	"\x06tenant\x18\b \x01(\aR\x06tenant\"\x88\x01\n" +
 	"\fHistoryQuery\x12/\n" +
 	"\x04read\x18\x01 \x01(\v2\x1b.bivane.wire.v1.HistoryReadR\x04read\x12/\n" +
 	"\x04head\x18\x02 \x01(\v2\x1b.bivane.wire.v1.HistoryHeadR\x04head\x12\x16\n" +

@@ -150,6 +150,7 @@ func (m *ArchiveCall) CloneVT() *ArchiveCall {
 	r.Residency = m.Residency
 	r.ArchiveId = m.ArchiveId
 	r.IsBackfill = m.IsBackfill
+	r.Tenant = m.Tenant
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -531,6 +532,12 @@ func (m *ArchiveCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tenant != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Tenant))
+		i--
+		dAtA[i] = 0x45
+	}
 	if m.IsBackfill {
 		i--
 		if m.IsBackfill {
@@ -859,6 +866,9 @@ func (m *ArchiveCall) SizeVT() (n int) {
 	}
 	if m.IsBackfill {
 		n += 2
+	}
+	if m.Tenant != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1929,6 +1939,16 @@ func (m *ArchiveCall) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackfill = bool(v != 0)
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			m.Tenant = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,6 +27,7 @@ type Config struct {
 	Service    service.Service
 	Verifier   *auth.Verifier
 	Gate       *capacity.Gate
+	Hub        *socket.Hub
 	CountError func(*protocol.Error)
 	Yjs        Yjs
 	Downloads  download.Source
@@ -166,6 +167,11 @@ func (c *call) serveEndpoint(selected endpoint) *protocol.Error {
 	if failure = c.target.ApplyGrant(grant, selected.permission, c.query.getOptionalString("residency")); failure != nil {
 		return failure
 	}
+	if failure = c.config.Hub.AdmitRequest(c.target.Tenant); failure != nil {
+		c.response.Header().Set("Connection", "close") // An idle connection would keep its socket.
+		return failure
+	}
+	defer c.config.Hub.EndRequest(c.target.Tenant)
 	class := admission.Read
 	if selected.hasBody {
 		class = admission.Edit

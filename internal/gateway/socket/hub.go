@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"strings"
 	"sync"
@@ -33,6 +34,8 @@ const (
 type Limits struct {
 	// MaxConnections is per node.
 	MaxConnections int
+	// MaxSockets is the limit of the listener, which HTTP connections count toward too. The default is no limit.
+	MaxSockets int
 	// MessagesPerSecond is the rate above which a connection's messages are read with a delay. Each
 	// 4 KiB counts as a message, and each session adds a fiftieth.
 	MessagesPerSecond int
@@ -77,8 +80,9 @@ type Hub struct {
 
 	mutex       sync.Mutex
 	connections map[*Conn]admission.Tenant
-	// tenantCounts omits admission.NoTenant.
+	// tenantCounts has the connections and the HTTP requests of each tenant, and requestCount those requests. Both omit admission.NoTenant.
 	tenantCounts map[admission.Tenant]int
+	requestCount int
 	shuttingDown bool
 }
 
@@ -93,6 +97,7 @@ type Statistics struct {
 // NewHub returns a Hub whose writes wait for the end of turn, which may be nil.
 func NewHub(limits Limits, gate *capacity.Gate, turn *Turn) *Hub {
 	limits.MaxConnections = cmp.Or(limits.MaxConnections, DefaultMaxConnections)
+	limits.MaxSockets = cmp.Or(limits.MaxSockets, math.MaxInt32)
 	limits.MessagesPerSecond = cmp.Or(limits.MessagesPerSecond, DefaultMessagesPerSecond)
 	limits.WriteTimeout = cmp.Or(limits.WriteTimeout, defaultWriteTimeout)
 	return &Hub{

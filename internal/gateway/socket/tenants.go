@@ -21,7 +21,38 @@ func (h *Hub) CheckConnectionShare(tenant admission.Tenant) *protocol.Error {
 	freeBytes := h.gate.GetFreeBytes(admission.Read)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	count, freeCount := h.tenantCounts[tenant], min(h.limits.MaxConnections-len(h.connections), freeBytes/connectionBytes)
+	return h.checkShare(tenant, min(h.limits.MaxConnections-len(h.connections), freeBytes/connectionBytes))
+}
+
+// AdmitRequest counts an HTTP request toward the connections of tenant, or refuses it. Otherwise EndRequest must follow.
+func (h *Hub) AdmitRequest(tenant admission.Tenant) *protocol.Error {
+	if tenant == admission.NoTenant {
+		return nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	refusal := h.checkShare(tenant, h.limits.MaxSockets)
+	if refusal == nil {
+		h.tenantCounts[tenant]++
+		h.requestCount++
+	}
+	return refusal
+}
+
+// EndRequest undoes AdmitRequest.
+func (h *Hub) EndRequest(tenant admission.Tenant) {
+	if tenant == admission.NoTenant {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.requestCount--
+	h.decrementCount(tenant)
+}
+
+// checkShare requires h.mutex. maxFreeCount is what the limits other than MaxSockets leave.
+func (h *Hub) checkShare(tenant admission.Tenant, maxFreeCount int) *protocol.Error {
+	count, freeCount := h.tenantCounts[tenant], min(maxFreeCount, h.limits.MaxSockets-len(h.connections)-h.requestCount)
 	if count < max(minTenantConnections, connectionsPerFreeSlot*freeCount) {
 		return nil
 	}
@@ -44,10 +75,14 @@ func (c *Conn) SetTenant(tenant admission.Tenant) {
 func (h *Hub) removeConnection(conn *Conn) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if tenant := h.connections[conn]; h.tenantCounts[tenant] > 1 {
+	h.decrementCount(h.connections[conn])
+	delete(h.connections, conn)
+}
+
+func (h *Hub) decrementCount(tenant admission.Tenant) {
+	if h.tenantCounts[tenant] > 1 {
 		h.tenantCounts[tenant]--
 	} else {
 		delete(h.tenantCounts, tenant)
 	}
-	delete(h.connections, conn)
 }

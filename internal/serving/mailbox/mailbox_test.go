@@ -59,6 +59,10 @@ func (s recordedSession) Append(edits *wire.Append, _ func(*wire.Response)) {
 func (s recordedSession) SetPresence(data []byte) { s.recordCall("presence %s", data) }
 func (s recordedSession) Close()                  { s.recordCall("close") }
 
+func (s recordedSession) Broadcast(message *wire.Broadcast) {
+	s.recordCall("broadcast %s", message.Data)
+}
+
 func (s recordedSession) RequireHistory(historyID uint64) { s.recordCall("history %d", historyID) }
 
 func (f *fixture) openSession(documentID string) service.Session {
@@ -130,4 +134,16 @@ func TestBusyNodeDropsTheWorkOfClosedSessions(t *testing.T) {
 
 	f.appendEdit(unopened, 1)
 	f.requireCalls(admission.BusyDelay, "open unopened after 200 ms", "append 1 after 100 ms", "close")
+}
+
+func TestBroadcastWaitsForTheShareOfItsTenant(t *testing.T) {
+	const greedyTenant, otherTenant admission.Tenant = 1, 2
+	f := newFixture(t)
+	greedy := f.mailbox.Open(service.OpenOptions{DocumentID: "greedy", Tenant: greedyTenant}, f)
+	other := f.mailbox.Open(service.OpenOptions{DocumentID: "other", Tenant: otherTenant}, f)
+	f.requireCalls(0, "open greedy after 0 ms", "open other after 0 ms")
+	f.mailbox.Admission.AwaitShare(greedyTenant, admission.Read, time.Second, func() {})
+	greedy.Broadcast(&wire.Broadcast{Data: []byte("greedy")})
+	other.Broadcast(&wire.Broadcast{Data: []byte("other")})
+	f.requireCalls(0, "broadcast other")
 }

@@ -162,6 +162,9 @@ func (s *session) estimateCost(pending *calls) (cost time.Duration) {
 	for _, next := range pending.appends {
 		cost += service.EstimateEditCost(next.edits)
 	}
+	if pending.broadcasts != nil {
+		cost += time.Duration(len(pending.broadcasts.messages)) * service.BroadcastCost // The fabric charges the deliveries.
+	}
 	return cost
 }
 

@@ -15,6 +15,9 @@ const (
 	byteCost     = 4 * time.Nanosecond
 	readCost     = 100 * time.Microsecond
 	creationCost = 300 * time.Microsecond
+	// BroadcastCost is that of a session's broadcast apart from EstimateDeliveryCost, and deliveryCost that of a message to one session.
+	BroadcastCost = 5 * time.Microsecond
+	deliveryCost  = time.Microsecond
 )
 
 // EstimateCost returns the cost of request, without that of a page in its response.
@@ -60,4 +63,9 @@ type TenantService struct {
 func (s TenantService) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
 	request.Tenant = uint32(s.Tenant)
 	s.Service.Submit(documentID, request, done)
+}
+
+// EstimateDeliveryCost returns the cost of sending a message of sizeBytes to recipientCount sessions or nodes.
+func EstimateDeliveryCost(sizeBytes, recipientCount int) time.Duration {
+	return time.Duration(recipientCount) * (deliveryCost + time.Duration(sizeBytes)*byteCost)
 }

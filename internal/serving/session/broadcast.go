@@ -121,6 +121,9 @@ func (f *feed) floodBroadcast(message *wire.Broadcast, source broadcastSource) {
 	if b, now := f.broadcasts, env.Clock.Now(); !env.ClusterVersion.IsFinalized() || !b.budget.tryTake(feedBroadcastLimit, now, costBytes) || !b.admitOnce(message, now) {
 		return
 	}
+	if source.session != nil {
+		env.Admission.ChargeShare(source.session.options.Tenant, service.EstimateDeliveryCost(len(message.Data), len(f.sessions)+len(f.subscribers)))
+	}
 	if f.upstream != nil && source != (broadcastSource{}) {
 		f.relayBroadcast(f.upstream, f.tier+1, message)
 	}
