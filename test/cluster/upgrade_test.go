@@ -96,6 +96,18 @@ func (r *rollout) requireDiskFormat(expected string, nodes ...*launcher.Node) {
 	}
 }
 
+func (r *rollout) runOldBackup(name string) (status int, output string) {
+	backup := startProcess(r.t, r.directory, r.oldBinary, "backup", name, "--admin-url", r.Nodes()[0].AdminURL, "--token", r.Token())
+	return backup.stop(syscall.Signal(0)), backup.readOutput()
+}
+
+// requireOldBackupRefused is for a finalized cluster, whose documents may have fields that the old binary would drop.
+func (r *rollout) requireOldBackupRefused() {
+	status, output := r.runOldBackup("after.backup")
+	require.NotZero(r.t, status, output)
+	require.Contains(r.t, output, "another wire format")
+}
+
 // sendUpdate connects as a y-websocket client that has vector, sends update and leaves.
 func (r *rollout) sendUpdate(node *launcher.Node, vector yjs.StateVector, update []byte) {
 	options := &websocket.DialOptions{HTTPClient: node.Admin().HTTP}
@@ -178,6 +190,7 @@ func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
 	r.installBinary(r.newBinary, absent)
 	r.requireDiskFormat("6", absent)
 	require.EqualValues(t, 6, r.findNode(absent.Name).MaxClusterVersion)
+	r.requireOldBackupRefused()
 	load.logLongestAck("finalize")
 	load.stopAndVerify()
 
@@ -202,9 +215,12 @@ func TestRollingUpgradeFromClusterVersion5(t *testing.T) {
 		r.rollSite(siteIndex, r.newBinary)
 	}
 	require.EqualValues(t, 5, r.getStatus().ClusterVersion)
+	status, output := r.runOldBackup("during.backup")
+	require.Zero(t, status, output)
 	r.waitForCommand("upgrade", "finalize")
 	require.EqualValues(t, 6, r.getStatus().ClusterVersion)
 	r.requireDiskFormat("6", r.Nodes()...)
+	r.requireOldBackupRefused()
 	load.stopAndVerify()
 
 	last := r.Nodes()[len(r.Nodes())-1]

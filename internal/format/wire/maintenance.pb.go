@@ -93,9 +93,11 @@ type MaintenanceCall struct {
 	//	*MaintenanceCall_GetClusterId
 	Operation isMaintenanceCall_Operation `protobuf_oneof:"operation"`
 	// The site at which request enters the fabric. Empty means the node's own.
-	EntrySite     string `protobuf:"bytes,5,opt,name=entry_site,json=entrySite,proto3" json:"entry_site,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EntrySite string `protobuf:"bytes,5,opt,name=entry_site,json=entrySite,proto3" json:"entry_site,omitempty"`
+	// For list_sites: the newest cluster version that the caller supports. Releases before 0.4.1 omit it.
+	MaxClusterVersion uint32 `protobuf:"varint,7,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MaintenanceCall) Reset() {
@@ -194,6 +196,13 @@ func (x *MaintenanceCall) GetEntrySite() string {
 	return ""
 }
 
+func (x *MaintenanceCall) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 type isMaintenanceCall_Operation interface {
 	isMaintenanceCall_Operation()
 }
@@ -237,6 +246,7 @@ type MaintenanceResult struct {
 	Diagnosis *Diagnosis             `protobuf:"bytes,2,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	Sites     []string               `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	// For list_sites: the node's wire format, which determines the fields of a document. Earlier releases omit it.
+	// It matches no release if the caller lacks the cluster's version.
 	WireVersion uint32 `protobuf:"varint,4,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
 	// For list_sites: why the home shards may not list every document, or empty.
 	ListingGap string         `protobuf:"bytes,5,opt,name=listing_gap,json=listingGap,proto3" json:"listing_gap,omitempty"`
@@ -897,7 +907,7 @@ var File_bivane_wire_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
-	" bivane/wire/v1/maintenance.proto\x12\x0ebivane.wire.v1\x1a\x19bivane/disk/v1/disk.proto\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1cbivane/wire/v1/request.proto\"\xc1\x02\n" +
+	" bivane/wire/v1/maintenance.proto\x12\x0ebivane.wire.v1\x1a\x19bivane/disk/v1/disk.proto\x1a\x1dbivane/wire/v1/location.proto\x1a\x1fbivane/wire/v1/membership.proto\x1a\x1ebivane/wire/v1/migration.proto\x1a\x1cbivane/wire/v1/request.proto\"\xf1\x02\n" +
 	"\x0fMaintenanceCall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.bivane.wire.v1.RequestH\x00R\arequest\x12<\n" +
@@ -909,7 +919,8 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"\asalvage\x18\x06 \x01(\v2\x17.bivane.wire.v1.SalvageH\x00R\asalvage\x12'\n" +
 	"\x0eget_cluster_id\x18\xd4\x02 \x01(\bH\x00R\fgetClusterId\x12\x1d\n" +
 	"\n" +
-	"entry_site\x18\x05 \x01(\tR\tentrySiteB\v\n" +
+	"entry_site\x18\x05 \x01(\tR\tentrySite\x12.\n" +
+	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersionB\v\n" +
 	"\toperation\"\xfd\x02\n" +
 	"\x11MaintenanceResult\x124\n" +
 	"\bresponse\x18\x01 \x01(\v2\x18.bivane.wire.v1.ResponseR\bresponse\x127\n" +

@@ -27,6 +27,7 @@ func (m *MaintenanceCall) CloneVT() *MaintenanceCall {
 	r := new(MaintenanceCall)
 	r.Key = m.Key
 	r.EntrySite = m.EntrySite
+	r.MaxClusterVersion = m.MaxClusterVersion
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isMaintenanceCall_Operation
@@ -347,6 +348,11 @@ func (m *MaintenanceCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.MaxClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.EntrySite) > 0 {
 		i -= len(m.EntrySite)
@@ -1100,6 +1106,9 @@ func (m *MaintenanceCall) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1647,6 +1656,25 @@ func (m *MaintenanceCall) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &MaintenanceCall_Salvage{Salvage: v}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetClusterId", wireType)

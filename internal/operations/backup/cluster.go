@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/host/timeouts"
@@ -73,7 +74,7 @@ type sizeError struct {
 
 // listSites returns the sites that can take documents, and the node's wire format.
 func (c *Cluster) listSites(ctx context.Context) (*wire.MaintenanceResult, error) {
-	return c.Call(ctx, &wire.MaintenanceCall{Operation: &wire.MaintenanceCall_ListSites{ListSites: true}})
+	return c.Call(ctx, &wire.MaintenanceCall{Operation: &wire.MaintenanceCall_ListSites{ListSites: true}, MaxClusterVersion: uint32(version.MaxCluster)})
 }
 
 // submitRequest runs request at the owner of key. A refusal is a *protocol.Error.

@@ -4,6 +4,7 @@ package maintenance
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -79,7 +81,7 @@ func (e *Executor) runCall(call *wire.MaintenanceCall, done func(*wire.Maintenan
 	case call.GetGetClusterId():
 		done(&wire.MaintenanceResult{ClusterId: e.Membership.ClusterID()})
 	case call.GetListSites():
-		e.listSites(done)
+		e.listSites(version.Cluster(call.MaxClusterVersion), done)
 	case call.GetSalvage() != nil:
 		e.relaySalvage(call.Key, call.GetSalvage(), func(result *wire.SalvageResult) { done(&wire.MaintenanceResult{Salvage: result}) })
 	case call.GetInspection() != nil:
@@ -155,9 +157,13 @@ func isAllowed(request *wire.Request) bool {
 	}
 }
 
-func (e *Executor) listSites(done func(*wire.MaintenanceResult)) {
+func (e *Executor) listSites(callerVersion version.Cluster, done func(*wire.MaintenanceResult)) {
 	e.Overlay.CrawlSites(func(sites, _ []*overlay.Site) {
 		result := &wire.MaintenanceResult{WireVersion: link.WireVersion, ClusterId: e.Membership.ClusterID()}
+		if e.Env.ClusterVersion.GetCluster() > max(callerVersion, version.Cluster5) {
+			// The caller would drop the fields that it does not know. Every release checks this one before a backup or a restore.
+			result.WireVersion = math.MaxUint32
+		}
 		for _, site := range sites {
 			if site.CanHost(overlay.Constraints{}) {
 				urls := &wire.SiteAdminUrls{Site: site.Name()}
