@@ -46,6 +46,8 @@ type Checkpoint struct {
 	OwnsClientID bool
 	// LaterAuthors lists the resumed sessions whose edits follow those under ClientID.
 	LaterAuthors []CheckpointAuthor
+	// Residency is the session's label, which a session that resumes Edits requires too.
+	Residency string `json:",omitempty"`
 }
 
 // CheckpointAuthor names the client ID of Checkpoint.Edits from FirstIndex on. That edit has the client_seq 1.
@@ -60,7 +62,7 @@ func (s *Session) Checkpoint() Checkpoint {
 	defer s.client.unlock()
 	checkpoint := Checkpoint{
 		DocumentID: s.documentID, ClientID: s.options.ClientID, HistoryID: s.options.HistoryID, NextClientSeq: s.queue.firstClientSeq,
-		ClientSeqOffset: s.queue.clientSeqOffset, OwnsClientID: s.ownsClientSeqs, Version: 1,
+		ClientSeqOffset: s.queue.clientSeqOffset, OwnsClientID: s.ownsClientSeqs, Residency: s.options.Residency, Version: 1,
 	}
 	clientID := checkpoint.ClientID
 	for index, edit := range s.queue.edits {
@@ -81,6 +83,12 @@ func (c *Client) Resume(checkpoint Checkpoint, options SessionOptions) (*Session
 	}
 	if options.HistoryID != 0 && checkpoint.HistoryID != 0 && options.HistoryID != checkpoint.HistoryID {
 		return nil, ErrHistoryLost
+	}
+	if options.Residency != "" && checkpoint.Residency != "" && options.Residency != checkpoint.Residency {
+		return nil, protocol.NewError(protocol.CodeResidencyConflict, "SessionOptions.Residency is %q, and the checkpoint has %q", options.Residency, checkpoint.Residency)
+	}
+	if !options.ReadOnly {
+		options.Residency = cmp.Or(options.Residency, checkpoint.Residency)
 	}
 	options.HistoryID = cmp.Or(options.HistoryID, checkpoint.HistoryID)
 	queue := editQueue{

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -68,10 +69,9 @@ func (c *Client) readPages(ctx context.Context, documentID string, options ReadO
 	return all, nil
 }
 
-// Create creates a document if it does not exist. After a retry, created may be false although this
-// call created it.
+// Create creates a document if it does not exist, and reports whether this call created it.
 func (c *Client) Create(ctx context.Context, documentID string, options ...CreateOption) (created bool, err error) {
-	create := &protocol.Request_Create{Create: &protocol.Create{}}
+	create := &protocol.Request_Create{Create: &protocol.Create{CreationId: new(rand.Uint64())}}
 	response, _, err := c.sendRequest(ctx, applyCreateOptions(&protocol.Request{DocumentId: documentID, Operation: create}, options))
 	return response.GetCreated(), err
 }

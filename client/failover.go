@@ -41,6 +41,8 @@ type failover struct {
 	editedAt time.Duration
 	// hasFailed is set once a connection has failed.
 	hasFailed bool
+	// hasLastFailed says that the last connection has failed. It is false after a return to a nearer site.
+	hasLastFailed bool
 	// unstableCount counts consecutive connections that failed within stableLifetime.
 	unstableCount  int
 	suspectedSite  string
@@ -293,7 +295,8 @@ func (c *Client) dropConnection(cause error) {
 		return
 	}
 	c.connection, c.connected = nil, make(chan struct{})
-	c.hasFailed = c.hasFailed || !errors.Is(cause, errNearerSite)
+	c.hasLastFailed = !errors.Is(cause, errNearerSite)
+	c.hasFailed = c.hasFailed || c.hasLastFailed
 	conn.close(cause)
 	conn.timer.Stop()
 	for _, session := range conn.sessions {

@@ -242,3 +242,14 @@ func TestLogSearchRetriesAfterATokenError(t *testing.T) {
 	require.GreaterOrEqual(t, callCount.Load(), int32(3))
 	require.Len(t, cluster.readEdits("notes"), len(checkpoint.Edits))
 }
+
+func TestCheckpointOfTheFirstReleaseWithResidencyResumes(t *testing.T) {
+	t.Parallel()
+	cluster, c := startClient(t)
+	encoded, err := os.ReadFile("testdata/checkpoint-06756a73.json")
+	require.NoError(t, err)
+	var checkpoint client.Checkpoint
+	require.NoError(t, json.Unmarshal(encoded, &checkpoint))
+	require.NoError(t, resumeWithEdits(t, c, checkpoint, "d").Flush(newContext(t)))
+	require.Equal(t, []string{"a", "b", "c", "d"}, cluster.readEdits("notes"))
+}

@@ -58,7 +58,7 @@ func (c *Client) startStandby() {
 	ctx, cancel := context.WithCancel(c.ctx)
 	c.standby = &standbyKeeper{primary: conn, cancel: cancel}
 	delay := standbyDelay
-	if c.hasFailed {
+	if c.hasLastFailed {
 		delay = failoverStandbyDelay
 	}
 	go c.keepStandby(ctx, c.standby, delay)

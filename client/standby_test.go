@@ -100,6 +100,35 @@ func startScriptedStandby(t *testing.T) (c *client.Client, primary, spare *scrip
 	return c, primary, spare, dials
 }
 
+func TestClientThatHasReturnedDialsItsStandbyAsEarlyAsANewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dials := startScriptedClient(t)
+		_, err := c.Open("notes", client.SessionOptions{})
+		require.NoError(t, err)
+		acceptDial := func(site string) *scriptedConn {
+			conn := <-dials
+			for ; conn.address != site+":80"; conn = <-dials {
+				require.NoError(t, conn.Close())
+			}
+			hello := newHello(site)
+			hello.GetHello().AcceptsStandby = new(true)
+			sendFrame(conn, hello)
+			go answerPings(t.Context(), conn)
+			time.Sleep(time.Second)
+			for len(dials) > 0 {
+				require.NoError(t, (<-dials).Close())
+			}
+			return conn
+		}
+		require.NoError(t, acceptDial("paris").Close())
+		acceptDial("london")
+		acceptDial("paris")
+		returnedAt := time.Now()
+		acceptDial("london")
+		require.Less(t, time.Since(returnedAt), 10*time.Second, "the clock is simulated")
+	})
+}
+
 func TestClientWithARecentEditAsksToBeWarnedEarly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, _, spare, _ := startScriptedStandby(t)

@@ -13,3 +13,7 @@ Nodes of 6312968 refuse the field with `invalid_request`, and the library then r
 Go's `Create` and HTTP's `PUT` send no ID, and behave as documented.
 
 **Tests.** "create reports a document that its earlier attempt created", "create works at a node that refuses creationId" and `TestCreationIDBecomesTheRequestID`.
+
+## Outcome in 0.4.1
+
+A review found that Go's `Create` sent no `creation_id`. It now does (`TestAttemptsOfCreateShareACreationID`). An HTTP `PUT` has no such parameter, so its repetition still answers 200.

@@ -140,11 +140,12 @@ export class Connector {
     let unstableCount = 0;
     const firstPlan = this.ranking.planFirstDial(this.locator?.homeRttMs);
     let connection = await this.dialWithRetries(firstPlan, signal);
+    let isAfterFailure = false;
     while (!signal.aborted) {
       const connectedAt = performance.now();
       const standby = new StandbyKeeper(connection, this.ranking, {
         isNeeded: () => this.keepsStandby && this.editors.size > 0 && !isPageHidden(),
-        isAfterFailure: Number.isFinite(this.lastFailure.time),
+        isAfterFailure,
       });
       let next: Connection | undefined;
       try {
@@ -158,6 +159,7 @@ export class Connector {
       } finally {
         standby.stop(next);
       }
+      isAfterFailure = connection.closeReason?.code !== "connection_replaced";
       connection = next;
     }
     connection.close();

@@ -1,12 +1,15 @@
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
+import type { WebSocket } from "ws";
 import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 import { repositoryDirectory } from "../../../web/testing/cluster.ts";
 import type { Client } from "../src/index.ts";
 import { chooseSite, computeTakeoverDelayMs, type Situation } from "../src/standby-rules.ts";
+import { StandbyKeeper, type StandbyOptions } from "../src/standby.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
+import { MockNode } from "./mock-node.ts";
 
 interface Vectors {
   siteChoices: {
@@ -106,4 +109,30 @@ test("y-websocket shows that it is disconnected while its client has no node", a
 test("a URL without /yjs is refused", async () => {
   const YjsWebSocket = (await connectClient("london")).createYjsWebSocketClass();
   expect(() => new YjsWebSocket("ws://yjs/notes")).toThrow('must end with "/yjs"');
+});
+
+test("only the connection that replaces a failed one delays its standby", async () => {
+  const nodes = await Promise.all(["near", "far"].map((name) => MockNode.start(name)));
+  const stops = vi.spyOn(StandbyKeeper.prototype, "stop");
+  onTestFinished(() => stops.mockRestore());
+  const client = createClient({
+    sites: nodes.map((node) => node.describeSite()),
+    returnIntervalMs: 100,
+  });
+  await expect.poll(() => client.endpoint?.site).toBe("near");
+  const sites: string[] = [];
+  client.on("connect", ({ site }) => sites.push(site));
+  const refuse = (socket: WebSocket) => socket.terminate();
+  nodes[0]!.server.prependListener("connection", refuse).clients.forEach(refuse);
+  await expect.poll(() => sites).toContain("far");
+  nodes[0]!.server.off("connection", refuse);
+  await expect.poll(() => sites.at(-1)).toBe("near");
+  client.close();
+  const listOptions = () =>
+    [...new Set(stops.mock.contexts)].map(
+      (keeper) => Reflect.get(keeper as object, "options") as StandbyOptions,
+    );
+  await expect
+    .poll(() => listOptions().slice(-2))
+    .toMatchObject([{ isAfterFailure: true }, { isAfterFailure: false }]);
 });
