@@ -3973,10 +3973,12 @@ type Response struct {
 	// For StoreYjsUpdate: the edits up to this seq hold all of the update.
 	Seq *uint64 `protobuf:"varint,7,opt,name=seq,proto3,oneof" json:"seq,omitempty"`
 	// For Create with generates_id.
-	DocumentId    *string       `protobuf:"bytes,15,opt,name=document_id,json=documentId,proto3,oneof" json:"document_id,omitempty"`
-	DocumentList  *DocumentList `protobuf:"bytes,20,opt,name=document_list,json=documentList,proto3" json:"document_list,omitempty"`
-	ChangePage    *ChangePage   `protobuf:"bytes,21,opt,name=change_page,json=changePage,proto3" json:"change_page,omitempty"`
-	VersionPage   *VersionPage  `protobuf:"bytes,340,opt,name=version_page,json=versionPage,proto3" json:"version_page,omitempty"`
+	DocumentId   *string       `protobuf:"bytes,15,opt,name=document_id,json=documentId,proto3,oneof" json:"document_id,omitempty"`
+	DocumentList *DocumentList `protobuf:"bytes,20,opt,name=document_list,json=documentList,proto3" json:"document_list,omitempty"`
+	ChangePage   *ChangePage   `protobuf:"bytes,21,opt,name=change_page,json=changePage,proto3" json:"change_page,omitempty"`
+	VersionPage  *VersionPage  `protobuf:"bytes,340,opt,name=version_page,json=versionPage,proto3" json:"version_page,omitempty"`
+	// For Locate and Move: the node's Unix time, by which a client relates its own clock to Edit.time_ms.
+	TimeMs        *int64 `protobuf:"varint,700,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4086,6 +4088,13 @@ func (x *Response) GetVersionPage() *VersionPage {
 		return x.VersionPage
 	}
 	return nil
+}
+
+func (x *Response) GetTimeMs() int64 {
+	if x != nil && x.TimeMs != nil {
+		return *x.TimeMs
+	}
+	return 0
 }
 
 // Location says where a document is.
@@ -4893,7 +4902,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05Fence\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x19\n" +
 	"\bis_retry\x18\x02 \x01(\bR\aisRetry\"\b\n" +
-	"\x06Delete\"\xa9\x04\n" +
+	"\x06Delete\"\xd4\x04\n" +
 	"\bResponse\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.bivane.client.v1.ErrorR\x05error\x12-\n" +
 	"\x05route\x18\x02 \x01(\v2\x17.bivane.client.v1.RouteR\x05route\x12*\n" +
@@ -4907,9 +4916,12 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\rdocument_list\x18\x14 \x01(\v2\x1e.bivane.client.v1.DocumentListR\fdocumentList\x12=\n" +
 	"\vchange_page\x18\x15 \x01(\v2\x1c.bivane.client.v1.ChangePageR\n" +
 	"changePage\x12A\n" +
-	"\fversion_page\x18\xd4\x02 \x01(\v2\x1d.bivane.client.v1.VersionPageR\vversionPageB\x06\n" +
+	"\fversion_page\x18\xd4\x02 \x01(\v2\x1d.bivane.client.v1.VersionPageR\vversionPage\x12\x1d\n" +
+	"\atime_ms\x18\xbc\x05 \x01(\x03H\x02R\x06timeMs\x88\x01\x01B\x06\n" +
 	"\x04_seqB\x0e\n" +
-	"\f_document_id\"\xca\x02\n" +
+	"\f_document_idB\n" +
+	"\n" +
+	"\b_time_ms\"\xca\x02\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +

@@ -1570,6 +1570,10 @@ func (m *Response) CloneVT() *Response {
 		tmpVal := *rhs
 		r.DocumentId = &tmpVal
 	}
+	if rhs := m.TimeMs; rhs != nil {
+		tmpVal := *rhs
+		r.TimeMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5343,6 +5347,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TimeMs))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.VersionPage != nil {
 		size, err := m.VersionPage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7425,6 +7436,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.VersionPage != nil {
 		l = m.VersionPage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TimeMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15977,6 +15991,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TimeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package native
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -114,6 +115,9 @@ func (c *connection) answerRequest(target pageDownload, response *wire.Response,
 		Created:     response.Created,
 		Location:    convert.Location(response.Location),
 		VersionPage: convertVersions(response),
+	}
+	if response.Location != nil {
+		converted.TimeMs = new(time.Now().UnixMilli())
 	}
 	if response.DocumentId != "" {
 		converted.DocumentId = &response.DocumentId

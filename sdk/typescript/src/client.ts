@@ -15,6 +15,7 @@ import type * as protocol from "./protocol.ts";
 import { Fencer, retryRequest, sendRequest } from "./requests.ts";
 import type { CreateOptions, RequestOptions } from "./requests.ts";
 import type { UploadOptions } from "./resend-job.ts";
+import { ResidencyResolver } from "./residency.ts";
 import type { SessionContext } from "./session-context.ts";
 import type { SessionOptions } from "./session-types.ts";
 import { Session } from "./session.ts";
@@ -25,7 +26,7 @@ import { validateSubject } from "./subject.ts";
 import { getPageEnd } from "./subscription.ts";
 import { fetchToken, type TokenSource } from "./token.ts";
 import * as validation from "./validation.ts";
-import { decodeYDoc, recordUpdate } from "./ydoc.ts";
+import { decodeYDoc, recordUpdates } from "./ydoc.ts";
 import { FollowingWebSocket } from "./yjs-websocket.ts";
 
 const MAX_UINT32 = 2 ** 32 - 1;
@@ -120,6 +121,7 @@ export class Client extends Emitter<ClientEvents> {
         validateSubject(token, this.context.subject);
         return token;
       },
+      residencyResolver: new ResidencyResolver(this),
       subject: subject ?? "",
       storedEdits: this.storedEdits,
       urls: this.ranking.seedUrls.slice(0, MAX_STORED_URL_COUNT),
@@ -234,6 +236,7 @@ export class Client extends Emitter<ClientEvents> {
   /**
    * Calls `change` once with the present content of a Yjs document, stores its changes as one edit, and returns a
    * seq that includes them. It creates a missing document. Concurrent edits merge with it, as any in Yjs do.
+   * What it writes into subdocuments follows in edits of those. After "outcome_unknown", a repetition may apply twice.
    */
   async updateYDoc(
     documentId: string,
@@ -245,9 +248,26 @@ export class Client extends Emitter<ClientEvents> {
       return { seq: 0, historyId: 0, snapshot: undefined, edits: [] };
     });
     const doc = await decodeYDoc(page);
-    const update = await recordUpdate(doc, change).finally(() => doc.destroy());
+    const { update, subdocuments } = await recordUpdates(doc, change).finally(() => doc.destroy());
+    for (const { guid } of subdocuments) validation.validateDocumentId(`${documentId}/${guid}`);
     const options = { signal, historyId: page.historyId, keepDeleted: false, residency };
-    return (update && (await this.uploadYjsUpdate(documentId, update, options))) ?? page.seq;
+    let seq: number | undefined;
+    try {
+      seq = update && (await this.uploadYjsUpdate(documentId, update, options));
+      for (const { guid, update, keepDeleted } of subdocuments) {
+        const id = `${documentId}/${guid}`;
+        const label =
+          residency ??
+          (await this.context.residencyResolver.resolveSubdocument(id, documentId, signal));
+        await this.uploadYjsUpdate(id, update, { signal, keepDeleted, residency: label });
+      }
+    } catch (cause) {
+      // Another call would run `change` again, on content that may have its first result.
+      if (!(cause instanceof BivaneError) || !(cause.retryable || seq)) throw cause;
+      const message = `the change of "${documentId}" may have been stored: ${cause.message}`;
+      throw new BivaneError("outcome_unknown", message, { cause, isOutcomeUnknown: true });
+    }
+    return seq ?? page.seq;
   }
 
   /** Creates the document if it does not exist, and reports whether this call created it. */
@@ -316,6 +336,11 @@ export class Client extends Emitter<ClientEvents> {
   /** Returns the document's owner and replicas, confirmed by the owner. */
   async locate(documentId: string, options: RequestOptions = {}): Promise<protocol.Location> {
     return (await this.runOperation(documentId, { locate: {} }, options)).location!;
+  }
+
+  /** @internal Returns Response.timeMs. */
+  async fetchNodeTimeMs(documentId: string, options: RequestOptions): Promise<number | undefined> {
+    return (await this.runOperation(documentId, { locate: {} }, options)).timeMs;
   }
 
   /** Moves the document to `site`. Needs the "admin" permission. */

@@ -45,7 +45,7 @@ export interface QueueMetadata {
   subject?: string;
   /** Present if the edits are the updates of a YjsProvider. */
   yjs?: YjsSettings;
-  /** The session's option. */
+  /** The session's option, or the label of the stored edits that it has taken. */
   residency?: string;
   /**
    * The client IDs of the queues that the YjsProvider has taken into its Y.Doc, and that this one must not
@@ -82,6 +82,8 @@ export interface YjsSettings {
   keepDeleted: boolean;
   /** See ResidencyOption. */
   residency?: string;
+  /** The root document of a subdocument, whose label a new one gets if it has no `residency`. */
+  rootId?: string;
 }
 
 /** The unsaved edits of one closed session, as Client.exportStoredEdits returns them. */

@@ -10,6 +10,7 @@ import type { ClaimedQueue, EditQueue, EditStore, QueueMetadata, QueueName } fro
 import { BivaneError } from "./errors.ts";
 import {
   attachMetadata,
+  encodeCreationTime,
   getCreationTime,
   mergeBatches,
   type Batch,
@@ -62,7 +63,7 @@ export class IndexedDbEditStore implements EditStore {
 
   createQueue(documentId: string, clientId: string): EditQueue {
     lastCreationTimes.provisional = Math.max(Date.now(), lastCreationTimes.provisional + 1);
-    const key: QueueKey = [documentId, [lastCreationTimes.provisional], clientId];
+    const key: QueueKey = [documentId, encodeCreationTime(lastCreationTimes.provisional), clientId];
     const released = new Deferred();
     this.liveKeys.add(key);
     this.heldBatches.set(key, []);
@@ -101,7 +102,7 @@ export class IndexedDbEditStore implements EditStore {
     const times = (await this.readQueueKeys(getDocumentRange(key[0]))).map(getCreationTime);
     const newestTime = Math.max(lastCreationTimes.final, times.at(-1) ?? 0);
     lastCreationTimes.final = Math.max(getCreationTime(key), newestTime + 1);
-    key[1] = [lastCreationTimes.final];
+    key[1] = encodeCreationTime(lastCreationTimes.final);
   }
 
   /** Like readQueueKeys, after the writes of the released queues. */
@@ -339,7 +340,7 @@ export class IndexedDbEditStore implements EditStore {
 }
 
 function getDocumentRange(documentId: string): IDBKeyRange {
-  return IDBKeyRange.bound([[documentId]], [[documentId, [Infinity]]]);
+  return IDBKeyRange.bound([[documentId]], [[documentId, encodeCreationTime(Infinity)]]);
 }
 
 function getEditRange(key: QueueKey, lastClientSeq: number): IDBKeyRange {

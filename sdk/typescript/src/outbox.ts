@@ -151,6 +151,13 @@ export class Outbox {
     return edit;
   }
 
+  /** Removes the edits that no node has seen if `shouldWithdraw` says so. The next edits get their client_seqs. */
+  withdrawUnsentEdits(shouldWithdraw: (clientSeqs: number[]) => boolean): void {
+    const unsent = [...this.entries.values()].filter(({ sendCount }) => sendCount === 0);
+    if (!shouldWithdraw(unsent.map(({ clientSeq }) => clientSeq))) return;
+    for (const entry of unsent) this.removeEntry(entry);
+  }
+
   /** Sends every pending edit through `send`, at most `windowSize` beyond the last ack. */
   attach(send: Attachment["send"], windowSize: number): void {
     this.attachment = {

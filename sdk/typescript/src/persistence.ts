@@ -1,4 +1,4 @@
-import { raceAbort, sleep } from "./async.ts";
+import { Deferred, raceAbort, sleep } from "./async.ts";
 import type { ClaimedQueue, QueueMetadata, QueueName, RestoredEdits } from "./edit-store.ts";
 import { createStoreError, hasErrorCode, type BivaneError } from "./errors.ts";
 import type { PendingEdit } from "./outbox.ts";
@@ -22,7 +22,7 @@ export interface PersistenceListener {
   handleRestored(restored: RestoredEdits, metadata?: QueueMetadata): Promise<void> | undefined;
   /** See EditSource.mergeEdits. */
   mergeEdits: (edits: PendingEdit[]) => PendingEdit[];
-  /** `isBlocking`, `isRestoring`, `restoredCount` or `refusal` changed. */
+  /** `isBlocking`, `isReading`, `isRestoring`, `restoredCount` or `refusal` changed. */
   handleProgress(): void;
   handleWarning(error: BivaneError): void;
 }
@@ -31,6 +31,8 @@ export interface PersistenceListener {
 export class Persistence {
   /** The session has ended before it could take the queues that it had claimed. */
   hasUnreadQueues = false;
+  /** Resolves when the first claim has passed its queues to the listener, or has failed. */
+  readonly firstClaim = new Deferred();
   /** The number of restored edits that this object is sending. */
   restoredCount = 0;
   /** The errors of the restored queues whose last attempt has failed. */
@@ -40,6 +42,8 @@ export class Persistence {
   /** The claims for which isBlocking and isRestoring hold. */
   private readonly blockingClaims = new Set<object>();
   private readonly restoringClaims = new Set<object>();
+  /** The claims for which isReading holds. */
+  private readonly unansweredClaims = new Set<object>();
   /** Identifies the queues that earlier claims have taken. */
   private readonly takenQueues = new Set<string>();
 
@@ -63,6 +67,11 @@ export class Persistence {
   /** Restored edits are older than the session's own, which must wait. */
   get isBlocking(): boolean {
     return this.blockingClaims.size > 0;
+  }
+
+  /** The store has not answered a claim. Neither a timeout nor the end of the session changes that. */
+  get isReading(): boolean {
+    return this.unansweredClaims.size > 0;
   }
 
   /** The store may hold edits of earlier sessions that have no ack, and that the session has not adopted. */
@@ -105,6 +114,10 @@ export class Persistence {
   recordStateDigest(stateDigest: string, yjsClientId: number): void {
     this.writer.setMetadata("yjsClientId", yjsClientId);
     this.writer.setMetadata("stateDigest", stateDigest);
+  }
+
+  recordResidency(label: string): void {
+    this.writer.setMetadata("residency", label);
   }
 
   /** See QueueMetadata.adoptedClientIds. */
@@ -178,6 +191,7 @@ export class Persistence {
     const claim = {};
     this.blockingClaims.add(claim);
     this.restoringClaims.add(claim);
+    this.unansweredClaims.add(claim);
     const takenQueues = new Set<string>();
     const claimedQueues = (await this.claimQueues(claim, signal, retryIntervalMs)).filter(
       (claimed) => {
@@ -189,13 +203,15 @@ export class Persistence {
       },
     );
     for (const key of takenQueues) this.takenQueues.add(key);
+    this.unansweredClaims.delete(claim);
+    this.firstClaim.resolve();
     try {
       signal.throwIfAborted();
       await this.sendQueues(claim, claimedQueues, signal);
     } catch (error) {
       if (!signal.aborted) throw error;
       this.hasUnreadQueues ||= this.blockingClaims.has(claim) && claimedQueues.length > 0;
-      if (this.hasUnreadQueues) this.listener.handleProgress();
+      this.listener.handleProgress();
     } finally {
       for (const { queue } of claimedQueues) queue.release();
     }

@@ -10,6 +10,8 @@ import { disputeExpiry, UNUSABLE_TOKEN_CODES } from "./token.ts";
 /** The session that a SessionStream carries. */
 export interface SessionStreamListener {
   fetchToken(): Promise<string>;
+  /** Precedes the first Open, and is repeated after a failure. */
+  prepareOpen(signal: AbortSignal): Promise<void>;
   buildOpen(hello: protocol.Hello): Omit<protocol.Open, "token" | "routeToken" | "suspectedSite">;
   getExpectation(): Expectation;
   hasPendingEdits(): boolean;
@@ -32,6 +34,7 @@ export class SessionStream {
   /** The node of `stream` takes broadcasts. */
   private hasBroadcast = false;
   private sendOpen = () => {};
+  private isPrepared = false;
   private token?: string;
   /** A node has accepted `token`, so a refusal may mean that its key was rotated since. */
   private wasTokenAccepted = false;
@@ -93,6 +96,8 @@ export class SessionStream {
       try {
         this.connector.throwIfClosed();
         this.token ??= await raceAbort(this.listener.fetchToken(), signal);
+        if (!this.isPrepared) await this.listener.prepareOpen(signal);
+        this.isPrepared = true;
         connection = await this.connector.waitConnected(signal, false);
         signal.throwIfAborted();
         await raceAbort(this.runStream(connection, this.token), signal);

@@ -1,7 +1,7 @@
-import { Deferred } from "./async.ts";
+import { Deferred, runWithSignals, sleep } from "./async.ts";
 import { decodeBroadcast, encodeBroadcast } from "./broadcast.ts";
-import type { QueueMetadata } from "./edit-store.ts";
-import { BivaneError, markOutcomeUnknown } from "./errors.ts";
+import type { QueueMetadata, RestoredEdits } from "./edit-store.ts";
+import { BivaneError, isTransientError, markOutcomeUnknown } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
 import { Outbox, type Ack, type OutboxListener, type PendingEdit } from "./outbox.ts";
 import { isPageHidden, watchVisibility } from "./page.ts";
@@ -15,6 +15,12 @@ import { StateEmitter, type SessionState } from "./state.ts";
 import type { StoredEdits } from "./stored-edits.ts";
 import { Subscription } from "./subscription.ts";
 import * as validation from "./validation.ts";
+
+/**
+ * The first Open waits this long for the store, whose edits may bring a label. After that it may create the document
+ * without one, which then refuses those edits.
+ */
+const STORED_LABEL_TIMEOUT_MS = 500;
 
 /** One open document. It outlives connections: edits are sent again, and pages continue. */
 export class Session extends StateEmitter<SessionEvents> {
@@ -37,7 +43,12 @@ export class Session extends StateEmitter<SessionEvents> {
     (data) => this.stream.send({ setPresence: { data } }),
     this.isNodeBusy,
   );
-  private readonly residency?: string;
+  /** The label that each Open requires. */
+  private residency?: string;
+  /** The label of restored edits that other sessions send. */
+  private storedResidency?: string;
+  /** Restored edits can no longer change the label of the first Open. */
+  private isResidencyFinal = false;
   private error?: BivaneError;
 
   /** Applications call Client.open. */
@@ -66,10 +77,10 @@ export class Session extends StateEmitter<SessionEvents> {
       !options.clientId && !context.source,
       omitsKnownSeq,
     );
-    this.stream = this.createStream();
     if (context.storedEdits?.canStore(context.yjs) && !this.readOnly) {
       this.persistence = this.createPersistence(context.storedEdits, !options.clientId);
     }
+    this.stream = this.createStream();
   }
 
   /** Names the author of the session's edits. Only the session of a YjsProvider ever changes it. */
@@ -150,6 +161,11 @@ export class Session extends StateEmitter<SessionEvents> {
     return this.outbox.listPendingEdits();
   }
 
+  /** @internal See Outbox.withdrawUnsentEdits. */
+  withdrawUnsentEdits(shouldWithdraw: (clientSeqs: number[]) => boolean): void {
+    this.outbox.withdrawUnsentEdits(shouldWithdraw);
+  }
+
   /** Ends the session at once. Pending edits stay in the store, from which the client sends them. */
   close(): void {
     this.outbox.sendAppends();
@@ -205,6 +221,7 @@ export class Session extends StateEmitter<SessionEvents> {
   private createStream(): SessionStream {
     const stream: SessionStream = new SessionStream(this.context.connector, {
       fetchToken: () => this.context.fetchToken(this.documentId),
+      prepareOpen: (signal) => this.resolveResidency(signal),
       buildOpen: ({ hasYjsSync, hasFragments }) => ({
         documentId: this.documentId,
         clientId: this.clientId,
@@ -235,6 +252,48 @@ export class Session extends StateEmitter<SessionEvents> {
     return stream;
   }
 
+  /** An Open creates the document, so it must know the label of all content that the session may bring. */
+  private async resolveResidency(signal: AbortSignal): Promise<void> {
+    const { documentId, persistence } = this;
+    const { connector, residencyResolver, yjs } = this.context;
+    if (this.readOnly || this.residency) return;
+    if (persistence && !this.isResidencyFinal) {
+      await runWithSignals([signal], (waitSignal) =>
+        Promise.race([persistence.firstClaim.promise, sleep(STORED_LABEL_TIMEOUT_MS, waitSignal)]),
+      );
+    }
+    if (this.storedResidency ?? yjs?.rootId) await connector.waitConnected(signal, false);
+    this.isResidencyFinal = true;
+    if (this.storedResidency) {
+      // The session that sends those edits reports a refusal.
+      await residencyResolver
+        .createDocument(documentId, this.storedResidency, signal)
+        .catch((error: unknown) => {
+          if (signal.aborted || isTransientError(error)) throw error;
+        });
+      this.storedResidency = undefined;
+    }
+    if (yjs?.rootId)
+      this.residency ??= await residencyResolver.resolveSubdocument(documentId, yjs.rootId, signal);
+  }
+
+  /** The source takes edits with a label only if the session requires that label. Others go in a session of their own. */
+  private adoptEdits(restored: RestoredEdits, metadata?: QueueMetadata): Promise<void> | undefined {
+    const { source } = this.context;
+    const label = metadata?.residency;
+    const isNewLabel = !!label && label !== this.residency;
+    if (isNewLabel && (this.residency || this.isResidencyFinal)) return undefined;
+    const saved = source?.adoptEdits(restored, metadata);
+    if (isNewLabel && saved) {
+      this.residency = label;
+      this.persistence!.recordResidency(label);
+      source!.handleResidency?.(label);
+    } else if (isNewLabel) {
+      this.storedResidency ??= label;
+    }
+    return saved;
+  }
+
   private createPersistence(storedEdits: StoredEdits, ownsClientSeqs: boolean): Persistence {
     const { documentId, clientId } = this;
     const { subject, yjs, urls, source } = this.context;
@@ -250,14 +309,13 @@ export class Session extends StateEmitter<SessionEvents> {
     const listener: PersistenceListener = {
       handleRestored: (restored, restoredMetadata) => {
         this.emit("restore", restored);
-        return source?.adoptEdits(restored, restoredMetadata);
+        return this.adoptEdits(restored, restoredMetadata);
       },
       mergeEdits: (edits) => source?.mergeEdits?.(edits) ?? edits,
       handleProgress: () => {
         this.attachOutbox();
         this.emitState();
-        if (!this.persistence?.isBlocking || this.persistence.hasUnreadQueues)
-          source?.handleStoreRead?.();
+        source?.handleStoreRead?.();
       },
       handleWarning: (error) => this.emit("warning", error),
     };
@@ -282,6 +340,7 @@ export class Session extends StateEmitter<SessionEvents> {
     if (this.outbox.hasLargeBacklog && !this.subscription.isOpened) return;
     const windowSize = this.unusedLimits.maxUnacknowledgedEdits;
     this.unusedLimits = undefined;
+    this.context.source?.handleAttach?.();
     const refusesAlias = (this.context.refusesAlias && !!this.context.subject) || undefined;
     this.outbox.attach(
       (append) => this.stream.send({ append: { ...append, refusesAlias } }),

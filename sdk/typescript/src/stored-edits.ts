@@ -129,7 +129,7 @@ export class StoredEdits {
   ): Promise<ClaimedQueue[]> {
     this.jobs.get(documentId)?.abort();
     return this.runInOrder(documentId, async () =>
-      signal.aborted ? [] : this.claimAllQueues(documentId, reportFailure),
+      hasErrorCode(signal.reason, "closed") ? [] : this.claimAllQueues(documentId, reportFailure),
     );
   }
 

@@ -1,7 +1,13 @@
 import { fromBase64, toBase64 } from "lib0/buffer";
 import type { PendingEdit } from "./outbox.ts";
 import { isPageUnloading, unloadListeners, watchUnloading } from "./page.ts";
-import { attachMetadata, type Batch, type BatchKey, type QueueKey } from "./stored-batch.ts";
+import {
+  attachMetadata,
+  getKeyDepth,
+  type Batch,
+  type BatchKey,
+  type QueueKey,
+} from "./stored-batch.ts";
 import type { QueueMetadata } from "./edit-store.ts";
 
 /** localStorage holds about 5 MB for an origin, and the application needs some of that. */
@@ -22,13 +28,13 @@ interface Guard {
  * edits to localStorage, which is synchronous, and gives them to the next page.
  */
 export class UnloadBackup {
-  /** Earlier releases read only the first, and would strip the metadata of a copy that they move. */
-  private readonly prefixes: [string, string];
+  /** By getKeyDepth. An earlier release reads only the copies whose keys it can claim. */
+  private readonly prefixes: string[];
   private readonly guards = new Map<QueueKey, Guard>();
 
   constructor(storeName: string) {
     const getPrefix = (format: number) => `bivane:${JSON.stringify(`${storeName}/${format}`)}:`;
-    this.prefixes = [getPrefix(1), getPrefix(2)];
+    this.prefixes = [1, 2, 3].map(getPrefix);
     watchUnloading();
   }
 
@@ -78,7 +84,7 @@ export class UnloadBackup {
   }
 
   private getName(key: BatchKey): string {
-    return this.prefixes[Array.isArray(key[0][1]) ? 1 : 0] + JSON.stringify(key);
+    return this.prefixes[getKeyDepth(key[0])]! + JSON.stringify(key);
   }
 
   private removeGuard(key: QueueKey): void {

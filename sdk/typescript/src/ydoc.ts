@@ -2,6 +2,7 @@
 import type * as Y from "yjs";
 import { BivaneError } from "./errors.ts";
 import type { Page } from "./protocol.ts";
+import { guardRootFormats } from "./yjs/internals.ts";
 
 /** Returns a Y.Doc with the content of `page`, which starts at the beginning of its document. */
 export async function decodeYDoc(
@@ -10,6 +11,7 @@ export async function decodeYDoc(
 ): Promise<Y.Doc> {
   const { Doc, applyUpdate } = await importYjs();
   const doc = new Doc(options);
+  guardRootFormats(doc);
   doc.transact(() => {
     for (const { seq, data } of page.snapshot ? [page.snapshot, ...page.edits] : page.edits) {
       try {
@@ -23,16 +25,35 @@ export async function decodeYDoc(
   return doc;
 }
 
-/** Returns what `change` does to `doc` as one update, or undefined if it changes nothing. */
-export async function recordUpdate(
+/** What a function has done to a Y.Doc. */
+export interface RecordedUpdates {
+  /** Undefined if it has not changed the root. */
+  update?: Uint8Array;
+  /** The content that it has written into subdocuments, at any depth. */
+  subdocuments: { guid: string; update: Uint8Array; keepDeleted: boolean }[];
+}
+
+/** Calls `change` with `doc`, whose subdocuments are empty. */
+export async function recordUpdates(
   doc: Y.Doc,
   change: (doc: Y.Doc) => unknown,
-): Promise<Uint8Array | undefined> {
-  const { mergeUpdates } = await importYjs();
+): Promise<RecordedUpdates> {
+  const { mergeUpdates, encodeStateAsUpdate } = await importYjs();
   const updates: Uint8Array[] = [];
   doc.on("update", (update) => updates.push(update));
   await change(doc);
-  return updates.length > 0 ? mergeUpdates(updates) : undefined;
+  const subdocuments = listSubdocuments(doc)
+    .filter(({ store }) => store.clients.size > 0)
+    .map((subdoc) => ({
+      guid: subdoc.guid,
+      update: encodeStateAsUpdate(subdoc),
+      keepDeleted: !subdoc.gc,
+    }));
+  return { update: updates.length > 0 ? mergeUpdates(updates) : undefined, subdocuments };
+}
+
+function listSubdocuments(doc: Y.Doc): Y.Doc[] {
+  return [...doc.subdocs].flatMap((subdoc) => [subdoc, ...listSubdocuments(subdoc)]);
 }
 
 export async function importYjs(): Promise<typeof Y> {

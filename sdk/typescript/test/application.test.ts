@@ -95,6 +95,15 @@ test("a Tiptap application has tokens, history, a tenant in Europe and a revoked
   expect((await sendRequest("boston", "/yjs/acme%2Fcontract", "POST")).status).toBe(200);
   await restoreButton.click();
   await pollText(ben).toBe("The price is 100. Agreed.");
+  for (const expected of ["Void", "The price is 100. Agreed."]) {
+    await ana.locator("ol").evaluate((list) => list.replaceChildren());
+    await ana.getByRole("button", { name: "History" }).click();
+    await ana
+      .getByRole("button", { name: /^Undo all/ })
+      .first()
+      .click();
+    for (const page of [ana, ben]) await pollText(page).toBe(expected);
+  }
 
   const locateSites = async () => {
     const location = (await (

@@ -1,6 +1,6 @@
 /** The order and completeness of the edits in IndexedDB, with several tabs, reloads and a full quota. */
 import type { Page } from "playwright-core";
-import { expect, test } from "vitest";
+import { beforeEach, describe, expect, test } from "vitest";
 import { selectSite } from "./fixtures.ts";
 import { MockNode } from "./mock-node.ts";
 import { countBatches, listWarnings, useBrowserProfile } from "./store-fixtures.ts";
@@ -51,6 +51,31 @@ test.each([
   await openSession(page);
   await saveSession(page);
   expect(await readTexts()).toEqual(["typed", "flushed"]);
+});
+
+describe("localStorage is full and IndexedDB is busy at an unload", () => {
+  let texts: string[];
+  beforeEach(async () => {
+    const page = await openPage();
+    await openSession(page);
+    await page.evaluate(async () => {
+      const store = (await app.openDatabase())
+        .transaction("edits", "readwrite")
+        .objectStore("edits");
+      const blockStore = () => void (store.count().onsuccess = blockStore);
+      blockStore();
+      Storage.prototype.setItem = () => {
+        throw new DOMException("injected failure", "QuotaExceededError");
+      };
+      addEventListener("pagehide", () => window.session.submit(new TextEncoder().encode("last")));
+    });
+    await page.reload();
+    await startClient(page);
+    await openSession(page);
+    await saveSession(page);
+    texts = await readTexts();
+  });
+  test.fails("an edit from pagehide survives", () => expect(texts).toEqual(["last"]));
 });
 
 test("an edit survives from a listener of pagehide that is older than the client", async () => {

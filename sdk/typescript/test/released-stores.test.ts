@@ -10,7 +10,7 @@ import { countBatches, useBrowserProfile } from "./store-fixtures.ts";
 
 const { getDocumentId, openPage, openSession, saveSession, readTexts } = useBrowserProfile();
 
-test.each(["4039bb0", "6312968", "990357c9"])(
+test.each(["4039bb0", "6312968", "990357c9", "06756a73"])(
   "the browser store of %s opens whole",
   async (release) => {
     const [logId, textId] = [`${getDocumentId()}/log`, `${getDocumentId()}/text`];
@@ -54,13 +54,13 @@ test("a tab with a released library finds none of the current queues", async () 
     window.session.submit(new TextEncoder().encode("copied"));
   });
   await page.reload();
-  // Both releases claim this key range, and move the items with this prefix.
+  // No release claims a key beyond this range, or moves an item with another prefix.
   const found = await page.evaluate(async (id) => {
     const store = (await app.openDatabase()).transaction("edits").objectStore("edits");
-    const request = store.count(IDBKeyRange.bound([[id]], [[id, []]]));
+    const request = store.count(IDBKeyRange.bound([[id]], [[id, [Infinity]]]));
     await new Promise((resolve) => (request.onsuccess = resolve));
     const isCopyVisible = Object.keys(localStorage).map((name) =>
-      name.startsWith('bivane:"bivane-edits/1":'),
+      /^bivane:"bivane-edits\/[12]":/.test(name),
     );
     return { batchCount: request.result, isCopyVisible };
   }, getDocumentId());

@@ -1,5 +1,6 @@
 import { expect, test } from "vitest";
 import * as Y from "yjs";
+import { Deferred } from "../src/async.ts";
 import { MemoryEditStore } from "../src/memory-store.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
@@ -47,3 +48,63 @@ test("stored edits create their document with its label", async () => {
     await expect.poll(async () => (await client.locate(id)).residency).toBe(residency);
   }
 });
+
+/** Returns an offline client whose store has a draft of `documentId` with the label. */
+async function leaveDraft(documentId: string, store = new MemoryEditStore()) {
+  const client = createClient({ sites: [], store });
+  const provider = new YjsProvider(client, documentId, new Y.Doc(), { residency });
+  provider.doc.getText().insert(0, "draft");
+  provider.doc.destroy();
+  await expect.poll(() => client.exportStoredEdits()).toHaveLength(1);
+  return client;
+}
+
+test.each(["provider", "session"])(
+  "a %s without the option creates the document with the label of its stored edits",
+  async (kind) => {
+    const client = await leaveDraft(`reloaded-${kind}`);
+    const next =
+      kind === "session"
+        ? client.open(`reloaded-${kind}`)
+        : new YjsProvider(client, `reloaded-${kind}`, new Y.Doc());
+    client.setSites(selectSite(getCluster()));
+    await next.waitSynced();
+    expect((await client.locate(`reloaded-${kind}`)).residency).toBe(residency);
+    await next.waitSaved();
+  },
+);
+
+test("labelled edits that a slow store returns after the creation stay on the device", async () => {
+  const store = new MemoryEditStore();
+  const client = await leaveDraft("slow-store", store);
+  const [claimQueues, answered] = [store.claimQueues.bind(store), new Deferred()];
+  store.claimQueues = (id) => answered.promise.then(() => claimQueues(id));
+  const provider = new YjsProvider(client, "slow-store", new Y.Doc());
+  client.setSites(selectSite(getCluster()));
+  await provider.session.waitSynced();
+  answered.resolve();
+  await expect.poll(() => provider.state.refusal?.code).toBe("residency_conflict");
+  expect((await client.read("slow-store")).seq).toBe(0);
+});
+
+test.each(["its provider", "the client, after the provider was closed offline"])(
+  "a subdocument gets the label of its root if it is created by %s",
+  async (sender) => {
+    const sites = selectSite(getCluster());
+    const [client, rootId] = [createClient({ sites }), `root-${sender.length}`];
+    await client.create(rootId, { residency });
+    await client.create(`${rootId}/existing`);
+    if (sender !== "its provider") client.setSites([]);
+    const provider = new YjsProvider(client, rootId, new Y.Doc());
+    for (const guid of ["new", "existing"])
+      provider.doc.getMap<Y.Doc>().set(guid, new Y.Doc({ guid })).getText().insert(0, "text");
+    if (sender !== "its provider") {
+      provider.destroy();
+      client.setSites(sites);
+    }
+    for (const [guid, expected] of [["new", residency], ["existing"]]) {
+      await expect.poll(async () => (await client.read(`${rootId}/${guid}`)).seq).toBe(1);
+      expect((await client.locate(`${rootId}/${guid}`)).residency).toBe(expected);
+    }
+  },
+);

@@ -88,6 +88,17 @@ test("only a Y.Doc with cached content waits for the store, and only at its firs
   expect(provider.state.isEditable).toBe(true);
 });
 
+test("a synced document is not editable while its store hangs", async () => {
+  await appendUpdates([encodeText("saved", 1)]);
+  const [store, claim] = [new FixedStore(getDocumentId(), []), new Deferred<[]>()];
+  store.claimQueues = () => claim.promise;
+  const { provider, goOnline } = openOffline(store);
+  await goOnline();
+  expect(provider.state.isEditable).toBe(false);
+  claim.resolve([]);
+  await expect.poll(() => provider.state.isEditable).toBe(true);
+});
+
 test("a stored update that can never be applied leaves the synced document editable", async () => {
   const author = new Y.Doc();
   await appendUpdates([captureTransaction(author, () => author.getText().insert(0, "old"))]);

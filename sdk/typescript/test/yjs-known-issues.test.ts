@@ -5,7 +5,7 @@ import { MemoryEditStore } from "../src/memory-store.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
 import { useYjsDocument } from "./yjs-fixtures.ts";
-import { captureTransaction, FixedStore } from "./yjs-store.ts";
+import { captureTransaction, encodeText, FixedStore } from "./yjs-store.ts";
 
 const getCluster = useCluster();
 const { getDocumentId, createAdminClient, openEditor, readStoredText } = useYjsDocument(getCluster);
@@ -42,6 +42,57 @@ describe("a restore has lost the dependency of a stored update", () => {
     text = await readStoredText();
   });
   test.fails("the update is applied", () => expect(text).toBe("new"));
+});
+
+describe("a cache and the document have different fields of an object under one ID", () => {
+  let provider: YjsProvider;
+  beforeEach(async () => {
+    const encodeShape = (x: number) => {
+      const author = Object.assign(new Y.Doc(), { clientID: 1 });
+      return captureTransaction(author, () => author.getMap("shapes").set("shape", { x }));
+    };
+    await appendUpdate(encodeShape(1));
+    const doc = new Y.Doc();
+    Y.applyUpdate(doc, encodeShape(2), "cache");
+    ({ provider } = openEditor("paris", doc));
+    await provider.waitSynced();
+  });
+  test.fails("that is a conflict", () => expect(provider.state.refusal).toBeDefined());
+});
+
+describe("an editor ignores isEditable beside a stored deletion", () => {
+  beforeEach(async () => {
+    const [author, doc] = [new Y.Doc(), new Y.Doc()];
+    const getList = (owner: Y.Doc) => owner.getArray<Y.Text>("list");
+    const cache = captureTransaction(author, () => getList(author).push([new Y.Text("old")]));
+    await appendUpdate(cache);
+    const deletion = captureTransaction(author, () => getList(author).delete(0));
+    Y.applyUpdate(doc, cache, "cache");
+    const client = createClient({
+      sites: [],
+      store: new FixedStore(getDocumentId(), [[deletion]]),
+    });
+    const provider = new YjsProvider(client, getDocumentId(), doc);
+    await expect.poll(() => provider.state.pendingCount).toBe(1);
+    getList(doc).get(0).insert(0, "typed");
+    client.setSites(selectSite(getCluster()));
+    await provider.waitSynced();
+    text = getList(doc).toJSON().join();
+    doc.destroy();
+  });
+  test.fails("its typing is kept", () => expect(text).toContain("typed"));
+});
+
+describe("the store has a queue without an author", () => {
+  beforeEach(async () => {
+    const store = new FixedStore(getDocumentId(), [[encodeText("draft", 1)]], null);
+    const client = createClient({ sites: selectSite(getCluster()), store, subject: "next user" });
+    const provider = new YjsProvider(client, getDocumentId(), new Y.Doc());
+    await provider.waitSynced();
+    text = provider.doc.getText().toJSON();
+    provider.doc.destroy();
+  });
+  test.fails("the next user does not take it", () => expect(text).toBe(""));
 });
 
 test("a plain session cannot store a replacement without its dependency", async () => {
@@ -91,6 +142,8 @@ describe("an earlier instance of a subdocument has stored an invalid value", () 
     await new Promise(setImmediate);
     const written = await store.claimQueues(pageId);
     expect(written).toHaveLength(2);
+    // The next store lacks the queue of the root, for which a new subdocument waits.
+    await createAdminClient().create(getDocumentId());
     const nextStore = new FixedStore(pageId, []).enableBackgroundSending();
     let releaseCount = 0;
     const queue = { ...nextStore.createQueue(), release: () => void releaseCount++ };

@@ -105,12 +105,16 @@ test.each(["observer", "update listener", "transaction"])(
   },
 );
 
-test("a refused subdocument without changes is no error before its store is read", async () => {
+test("a refused subdocument without changes is no error, and is saved once its store is read", async () => {
   const store = new FixedStore(getDocumentId(), []);
   const { doc, provider } = await openParent(denyAccess, store);
-  store.claimQueues = () => new Promise(() => {});
+  let answerClaim!: (queues: []) => void;
+  store.claimQueues = () => new Promise((resolve) => (answerClaim = resolve));
   addChild(doc);
   await provider.waitSynced();
+  await expect.poll(() => provider.state.pendingCount).toBe(0);
+  expect(provider.state).toMatchObject({ isSaved: false, error: undefined });
+  answerClaim([]);
   await provider.waitSaved();
   expect(provider.state.error).toBeUndefined();
 });

@@ -44,6 +44,10 @@ test.each(SEEDS)("that also holds with a failing store and a changing network, s
   runSequence(seed, true, true),
 );
 
+test.each(SEEDS)("that also holds for changes between disconnect and connect, seed %i", (seed) =>
+  runSequence(seed, true, true, true),
+);
+
 /** Returns a store whose writes fail while `isFailing` returns true, and take a task. */
 function createUnreliableStore(isFailing: () => boolean): EditStore {
   const store = new MemoryEditStore();
@@ -60,7 +64,12 @@ function createUnreliableStore(isFailing: () => boolean): EditStore {
   return store;
 }
 
-async function runSequence(seed: number, hasReconnects: boolean, hasFaults = false): Promise<void> {
+async function runSequence(
+  seed: number,
+  hasReconnects: boolean,
+  hasFaults = false,
+  staysDisconnected = false,
+): Promise<void> {
   const random = prng.create(seed);
   let isStoreFailing = false;
   const store = hasFaults ? createUnreliableStore(() => isStoreFailing) : null;
@@ -114,6 +123,7 @@ async function runSequence(seed: number, hasReconnects: boolean, hasFaults = fal
       () => (isStoreFailing = !isStoreFailing),
       () => client.setSites(prng.bool(random) ? selectSite(getCluster()) : []),
     );
+  if (staysDisconnected) actions.push(...[0, 1].map(() => () => provider.disconnect()));
   addPage(root);
   addPage(root);
   for (let step = 0; step < STEP_COUNT; step++) {
@@ -121,6 +131,7 @@ async function runSequence(seed: number, hasReconnects: boolean, hasFaults = fal
     if (prng.bool(random)) await new Promise(setImmediate);
     if (hasFaults && prng.int32(random, 0, 4) === 0) await sleep(prng.int32(random, 1, 60));
   }
+  provider.connect();
   client.setSites(selectSite(getCluster()));
   await expect.poll(() => provider.state.refusal ?? provider.state.isSaved).toBe(true);
   const checks = Object.entries(expectedKeysByGuid).map(async ([guid, expectedKeys]) => {

@@ -66,6 +66,7 @@ test.each(["before", "after"])(
   "sends only what is new in a cache that loads %s it starts",
   async (order) => {
     const author = openEditor();
+    await author.provider.waitSynced();
     author.text.insert(0, "x".repeat(10_000));
     author.text.delete(0, 10);
     await author.provider.waitSaved();

@@ -11,13 +11,11 @@ import type { SessionState } from "../state.ts";
 import { ChangeTracker } from "./change-tracker.ts";
 import { CompactionTrigger } from "./compaction.ts";
 import { ConflictDetector } from "./conflicts.ts";
+import { guardContent } from "./guards.ts";
 import { Changes, IdSet } from "./id-set.ts";
 import { getHoldingItem, hasOpenTransaction } from "./internals.ts";
 import { ReceivedIds } from "./received-ids.ts";
-import { prepareUndo } from "./redone-links.ts";
 import { RestoredUpdates } from "./restored-updates.ts";
-import { guardSurrogates } from "./surrogate-guard.ts";
-import { correctOrigins } from "./undo-origins.ts";
 import { UpdateSender } from "./update-sender.ts";
 import {
   getDocumentChanges,
@@ -36,11 +34,16 @@ const READ_ONLY_REFUSAL = new BivaneError(
   "the provider is read-only, so the changes of this Y.Doc are not saved",
 );
 
+/** The label that a Y.Doc has got with stored edits of `documentId`. Its later sessions require it too. */
+const adoptedLabels = new WeakMap<Y.Doc, { documentId: string; label: string }>();
+
 /** What the DocumentSyncs of one provider share. */
 export interface SyncContext {
   client: Client;
   readOnly: boolean;
   residency?: string;
+  /** See YjsSettings.rootId. */
+  rootId?: string;
   /** The origin of the transactions that apply stored updates. */
   origin: unknown;
   reportWarning: (error: BivaneError) => void;
@@ -49,7 +52,10 @@ export interface SyncContext {
 /** Synchronises one Y.Doc, without its subdocuments, with one document. */
 export class DocumentSync {
   readonly session: Session;
-  /** `losesTyping` has covered the edits in the store, or the session has stopped waiting for them. */
+  readonly yjsOptions: YjsSettings;
+  /** The Y.Doc has the edits up to this seq. */
+  appliedSeq = 0;
+  /** `losesTyping` has covered the edits in the store. */
   hasCheckedStore = false;
   private readonly tracker: ChangeTracker;
   private readonly sender: UpdateSender;
@@ -59,7 +65,6 @@ export class DocumentSync {
   /** The updates of pages, until the session is synced. An editor would act on an earlier state. */
   private receivedUpdates: Update[] = [];
   private receivedIds = new ReceivedIds();
-  private readonly yjsOptions: YjsSettings;
   private hasSynced = false;
   /** The Y.Doc or the session may now have what restored updates wait for. */
   private isReleaseDue = false;
@@ -74,11 +79,19 @@ export class DocumentSync {
     /** The Y.Doc has had local changes without a DocumentSync. Its content does not show deletions. */
     hasLocalChanges = false,
   ) {
-    const { client, readOnly, reportWarning } = context;
-    const yjs = (this.yjsOptions = { keepDeleted: !doc.gc, residency: context.residency });
+    const { client, readOnly, rootId, reportWarning } = context;
+    const adopted = adoptedLabels.get(doc);
+    const residency =
+      context.residency ?? (adopted?.documentId === documentId ? adopted.label : undefined);
+    const yjs: YjsSettings = (this.yjsOptions = { keepDeleted: !doc.gc, residency, rootId });
     const source = {
       adoptEdits: (restored: RestoredEdits, metadata?: QueueMetadata) =>
         this.adoptEdits(restored, metadata),
+      handleResidency: (label: string) => {
+        yjs.residency = label;
+        adoptedLabels.set(doc, { documentId, label });
+      },
+      handleAttach: () => this.sender.withdrawDeletedContent(),
       mergeEdits: (edits: PendingEdit[]) => this.mergeEdits(edits),
       handleStoreRead: this.scheduleRelease,
       encodeStateVector: () => this.encodeStateVector(),
@@ -88,7 +101,7 @@ export class DocumentSync {
     this.tracker = new ChangeTracker(doc, session.persistence);
     this.detector = new ConflictDetector(doc, documentId, () => this.tracker.listUpdates());
     this.restored = new RestoredUpdates(doc, this.tracker, this.detector, reportWarning);
-    guardSurrogates(doc, reportWarning);
+    guardContent(doc, reportWarning);
     this.compaction = new CompactionTrigger(
       () => client.compactYjsDocument(documentId),
       reportWarning,
@@ -118,7 +131,6 @@ export class DocumentSync {
     session.on("ack", ({ seq }) => this.compaction.recordAck(seq));
     session.on("state", () => this.processChanges());
     session.on("warning", reportWarning);
-    doc.on("beforeTransaction", this.prepareTransaction);
     // An observer of the Y.Doc must already see its transaction as unsaved.
     doc.on("beforeObserverCalls", this.recordTransaction);
     doc.on("afterTransactionCleanup", this.finishTransaction);
@@ -154,7 +166,8 @@ export class DocumentSync {
 
   /** A change of the Y.Doc could never be saved, or could be deleted by an edit that waits in the store. */
   get losesTyping(): boolean {
-    return !!this.detector.conflict || this.restored.deletesShownContent;
+    const isDeleted = hasErrorCode(this.session.state.error, "deleted");
+    return isDeleted || !!this.detector.conflict || this.restored.deletesShownContent;
   }
 
   /** Unlike `state.isSaved`, this ignores a local store that has not been read. */
@@ -190,7 +203,6 @@ export class DocumentSync {
   }
 
   destroy(): void {
-    this.doc.off("beforeTransaction", this.prepareTransaction);
     this.doc.off("beforeObserverCalls", this.recordTransaction);
     this.doc.off("afterTransactionCleanup", this.finishTransaction);
     this.doc.off("afterAllTransactions", this.queueTransactions);
@@ -220,14 +232,10 @@ export class DocumentSync {
     this.queueTransactions();
   }
 
-  private readonly prepareTransaction = (transaction: Y.Transaction): void =>
-    prepareUndo(transaction);
-
   private readonly recordTransaction = (transaction: Y.Transaction): void => {
     this.scheduleCleanupCheck();
     const changes = getTransactionChanges(transaction);
     if (changes.isEmpty) return;
-    if (transaction.origin instanceof Y.UndoManager) correctOrigins(this.doc, changes.insertions);
     transaction.meta.set(this, changes);
     this.tracker.recordChanges(changes);
     // An update without an origin is an import. Those of a cache can wait there until the sync.
@@ -298,7 +306,8 @@ export class DocumentSync {
     if (hasOpenTransaction(this.doc)) return;
     this.applyUpdates();
     const { persistence, state } = this.session;
-    this.hasCheckedStore ||= !persistence?.isBlocking && !this.restored.hasNewQueue && !state.error;
+    const isStoreRead = !persistence?.isBlocking && !persistence?.isReading;
+    this.hasCheckedStore ||= isStoreRead && !this.restored.hasNewQueue && !state.error;
     this.sendChanges();
   }
 
@@ -320,6 +329,7 @@ export class DocumentSync {
     this.sender.handleRestart(reason);
     if (reason.code !== "history_lost") return;
     this.receivedUpdates = [];
+    this.appliedSeq = 0;
     this.receivedIds = new ReceivedIds();
     this.detector.resetHistory();
     this.tracker.resetHistory();
@@ -394,6 +404,7 @@ export class DocumentSync {
     // Restored updates must not overtake pages that wait for the store.
     if (isSynced && !this.hasAllUpdates) return;
     const updates = isSynced ? this.receivedUpdates.splice(0) : [];
+    if (isSynced) this.appliedSeq = this.session.lastSeq;
     const isReleaseDue = this.isReleaseDue && !restored.isEmpty && !error;
     this.isReleaseDue = false;
     if (updates.length === 0 && !isReleaseDue) return;

@@ -1,5 +1,9 @@
 /** The only file that uses private fields of Yjs. The tests run it against the oldest and the newest supported release. */
-import * as Y from "yjs";
+// The main entry point imports this file, and must not load the optional package.
+import type * as Y from "yjs";
+
+/** The number by which an update names a ContentFormat. */
+const FORMAT_REF = 6;
 
 /** Returns the transactions of `doc` that are running or whose observers are. Yjs replaces the array when they have ended. */
 export function listOpenTransactions(doc: Y.Doc): readonly Y.Transaction[] {
@@ -55,9 +59,37 @@ export function getAttributes(text: Y.Text, item: Y.Item): Record<string, unknow
   const attributes: Record<string, unknown> = {};
   for (let next = text._start; next && next !== item; next = next.right) {
     const { content, deleted } = next;
-    if (!deleted && content instanceof Y.ContentFormat) attributes[content.key] = content.value;
+    if (!deleted && isFormat(content)) attributes[content.key] = content.value;
   }
   return attributes;
+}
+
+/**
+ * Keeps the formats of a root text that gets its class, as in `doc.getText()`, after its content was loaded.
+ *
+ * Yjs turns off a text's position cache when it integrates a format, because the cache omits the current attributes.
+ * It does not carry that over to the new class, and a deletion would then spread a format over all later text.
+ */
+export function guardRootFormats(doc: Y.Doc): void {
+  const getRoot = doc.get.bind(doc);
+  doc.get = (name, typeConstructor) => {
+    const untyped = doc.share.get(name);
+    const root = getRoot(name, typeConstructor);
+    if (untyped && untyped !== root && hasFormat(untyped))
+      Object.assign(root, { _searchMarker: null, _hasFormatting: true });
+    return root;
+  };
+}
+
+function hasFormat({ _start }: Pick<Y.AbstractType<unknown>, "_start">): boolean {
+  for (let item = _start; item; item = item.right) {
+    if (isFormat(item.content)) return true;
+  }
+  return false;
+}
+
+function isFormat(content: Y.Item["content"]): content is Y.ContentFormat {
+  return content.getRef() === FORMAT_REF;
 }
 
 function getVisibleLength({ deleted, countable, length }: Y.Item): number {

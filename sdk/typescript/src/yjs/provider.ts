@@ -8,15 +8,13 @@ import type { SessionEvents } from "../session-types.ts";
 import type { Session } from "../session.ts";
 import { mergeStates, StateEmitter, type SessionState } from "../state.ts";
 import { validateDocumentId } from "../validation.ts";
-import { decodeYDoc } from "../ydoc.ts";
 import { AwarenessBinding } from "./awareness.ts";
 import { guardClientIds } from "./client-ids.ts";
 import { ClosedInstances } from "./closed-instances.ts";
 import { DocumentSync } from "./document-sync.ts";
-import { computeRevert } from "./revert.ts";
 import { Subdocuments } from "./subdocuments.ts";
-import { guardSurrogates } from "./surrogate-guard.ts";
-import { listChangingTransactions } from "./updates.ts";
+import { UntrackedChanges } from "./untracked-changes.ts";
+import { VersionRestore } from "./version-restore.ts";
 
 /** The options of a YjsProvider. */
 export interface YjsProviderOptions {
@@ -70,10 +68,8 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
   private readonly closedInstances: ClosedInstances;
   private phase: "disconnected" | "open" | "destroyed" = "disconnected";
   private status: YjsProviderEvents["status"]["status"] = "disconnected";
-  /** The Y.Doc has changed while no binding tracked it. */
-  private hasUntrackedChanges: boolean;
-  /** Some of those changes are local or imported, so no cache may have them. */
-  private hasLocalChanges = false;
+  /** Set unless the phase is "open". */
+  private untracked?: UntrackedChanges;
   /** A binding has compared the Y.Doc with the edits that earlier pages have left in the store. */
   private hasCheckedStore = false;
 
@@ -87,17 +83,15 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
     validateDocumentId(documentId);
     validateDoc(doc);
     guardClientIds(doc);
-    guardSurrogates(doc, (error) => this.emit("warning", error));
     this.closedInstances = new ClosedInstances(
       client,
       (error) => this.emit("warning", error),
       () => this.emitChanges(),
     );
-    this.hasUntrackedChanges = doc.store.clients.size > 0;
     this.awareness = options.awareness ?? new Awareness(doc);
     doc.on("destroy", this.destroy);
     if (options.connect ?? true) this.connect();
-    else doc.on("update", this.recordUntrackedChange);
+    else this.watchUntrackedChanges([]);
   }
 
   /** The value of the last event "synced", as y-websocket has it. */
@@ -119,8 +113,10 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
     const reportWarning = (error: BivaneError) => this.emit("warning", error);
     const handleChange = () => this.emitChanges();
     const context = { client, readOnly, residency, origin: this, reportWarning };
-    doc.off("update", this.recordUntrackedChange);
-    const sync = new DocumentSync(context, documentId, doc, handleChange, this.hasLocalChanges);
+    const { untracked } = this;
+    const untrackedDocs = untracked?.stop() ?? [];
+    const { hasLocalChanges } = untracked ?? {};
+    const sync = new DocumentSync(context, documentId, doc, handleChange, hasLocalChanges);
     this.binding = {
       sync,
       subdocuments: subdocuments
@@ -131,17 +127,14 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
     sync.session.on("error", (error) => this.emit("error", error));
     sync.session.on("broadcast", (message) => this.emit("broadcast", message));
     this.phase = "open";
-    this.hasUntrackedChanges = this.hasLocalChanges = false;
+    this.binding.subdocuments?.storeUnloadedDocs(untrackedDocs);
+    if (this.untracked === untracked) this.untracked = undefined;
     queueMicrotask(handleChange);
   }
 
   /** Closes the session until `connect`. Meanwhile, changes are only in the Y.Doc, and not in the store. */
   disconnect(): void {
-    if (this.phase !== "open") return;
-    // The changes of subdocuments would go unnoticed.
-    this.hasUntrackedChanges = this.doc.subdocs.size > 0;
-    this.doc.on("update", this.recordUntrackedChange);
-    this.closeBinding("disconnected");
+    if (this.phase === "open") this.closeBinding("disconnected");
   }
 
   /** See Session.broadcast. */
@@ -150,20 +143,26 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
   }
 
   /**
-   * Gives the Y.Doc the content that the document had at `seq`, as a new edit, and resolves when that is saved. It needs
-   * the "history" permission. Subdocuments have their own histories, and keep their content.
+   * Gives the Y.Doc the content that the document had at `seq`, as a new edit, and resolves when that is saved. Edits
+   * that follow the call stay, and if one is another restore, it rejects with "restore_conflict". It needs the "history"
+   * permission. Subdocuments have their own histories, and keep their content.
    */
   async restoreVersion(seq: number, { signal }: RequestOptions = {}): Promise<void> {
-    const waitFor = (done: Promise<void>) => (signal ? raceAbort(done, signal) : done);
     this.requireWritable();
-    const page = await this.client.readAll(this.documentId, { atSeq: seq, signal });
-    const earlier = await decodeYDoc(page, { gc: false });
-    await waitFor(this.waitSynced());
-    this.requireWritable();
-    const revert = computeRevert(earlier, this.doc);
-    earlier.destroy();
-    if (revert) Y.applyUpdate(this.doc, revert);
-    await waitFor(this.waitSaved());
+    const { sync } = this.binding!;
+    const { session } = sync;
+    const waitFor = (condition: () => boolean) => {
+      const done = this.waitUntil(() => condition() || !!session.state.error);
+      return signal ? raceAbort(done, signal) : done;
+    };
+    const content = Y.encodeStateAsUpdate(this.doc);
+    const seen = { content, seq: sync.appliedSeq, historyId: session.historyId };
+    const restore = new VersionRestore(this.client, this.documentId, seen, signal);
+    const restoredSeq = await restore.run(seq, async () => {
+      await waitFor(() => sync.state.isSynced && (sync.state.isSaved || !!sync.state.refusal));
+      if (session.state.error) throw session.state.error;
+    });
+    await waitFor(() => sync.appliedSeq >= restoredSeq);
   }
 
   private requireWritable(): void {
@@ -175,22 +174,18 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
   /** Closes the session and detaches from the Y.Doc. The client sends what is in its store. */
   readonly destroy = (): void => {
     this.doc.off("destroy", this.destroy);
-    this.doc.off("update", this.recordUntrackedChange);
-    if (this.phase !== "destroyed") this.watchForChange(this.doc);
     this.closeBinding("destroyed");
     if (!this.options.awareness) this.awareness.destroy();
   };
 
   protected computeState(): YjsProviderState {
-    const isChanging = this.phase !== "open" && listChangingTransactions(this.doc).length > 0;
-    const isTracked = !this.hasUntrackedChanges && !isChanging;
     const { sync, subdocuments } = this.binding ?? {};
     const rootState = sync?.state ?? { isSynced: false, isSaved: true, pendingCount: 0 };
     const state = mergeStates([
       subdocuments?.mergeState(rootState) ?? rootState,
       ...this.closedInstances.listStates(),
     ]);
-    state.isSaved &&= isTracked;
+    state.isSaved &&= this.untracked?.isEmpty ?? true;
     if (this.phase === "destroyed") state.error ??= DESTROYED_ERROR;
     if (this.phase === "disconnected") state.error = undefined;
     const isEditable = !this.options.readOnly && !state.error && !this.mayLoseTyping();
@@ -212,6 +207,9 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
     const binding = this.phase === "open" ? this.binding : undefined;
     this.phase = nextPhase;
     this.hasCheckedStore ||= !!binding?.sync.hasCheckedStore;
+    if (binding)
+      this.watchUntrackedChanges([this.doc, ...(binding.subdocuments?.listSavedDocs() ?? [])]);
+    this.releaseDestroyedWatch();
     binding?.sync.destroy();
     binding?.subdocuments?.destroy();
     if (nextPhase === "destroyed") this.closedInstances.destroy();
@@ -219,25 +217,21 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
     this.emitChanges();
   }
 
-  /** Nothing saves a change after `destroy`, so the first one in the tree of `doc` ends `isSaved`. */
-  private watchForChange(doc: Y.Doc): void {
-    doc.once("update", () => {
-      this.hasUntrackedChanges = true;
-      this.emitState();
+  private watchUntrackedChanges(trackedDocs: Y.Doc[]): void {
+    const { subdocuments = true } = this.options;
+    this.untracked = new UntrackedChanges(this.doc, subdocuments, new Set(trackedDocs), {
+      handleChange: () => {
+        this.releaseDestroyedWatch();
+        this.emitState();
+      },
+      reportWarning: (error) => this.emit("warning", error),
     });
-    for (const subdoc of doc.subdocs) this.watchForChange(subdoc);
   }
 
-  private readonly recordUntrackedChange = (
-    _update: Uint8Array,
-    origin: unknown,
-    _doc: Y.Doc,
-    { local }: Y.Transaction,
-  ): void => {
-    this.hasLocalChanges ||= local || origin === null;
-    this.hasUntrackedChanges = true;
-    this.emitState();
-  };
+  /** Nothing saves a change after `destroy`, so the first one ends `isSaved` for good. */
+  private releaseDestroyedWatch(): void {
+    if (this.phase === "destroyed" && this.untracked?.hasChanges) this.untracked.stop();
+  }
 
   private emitChanges(): void {
     this.emitState();

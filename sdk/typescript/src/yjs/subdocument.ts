@@ -1,5 +1,6 @@
 import type * as Y from "yjs";
 import { Backoff } from "../backoff.ts";
+import type { YjsSettings } from "../edit-store.ts";
 import type { BivaneError } from "../errors.ts";
 import type { SessionState } from "../state.ts";
 import { describeFailure } from "./closed-instances.ts";
@@ -42,8 +43,9 @@ export class Subdocument {
     const { sync, failure } = this;
     const state = sync?.state ?? { ...IDLE_STATE, isSaved: !this.hasUnsavedChanges };
     if (!failure) return state;
-    const isSaved = !this.hasUnsavedChanges;
-    const isError = !isSaved && failure.code !== "not_found";
+    const { hasUnsavedChanges } = this;
+    const isSaved = !hasUnsavedChanges && !sync?.session.persistence?.isReading;
+    const isError = hasUnsavedChanges && failure.code !== "not_found";
     return { ...state, isSynced: true, isSaved, error: isError ? failure : undefined };
   }
 
@@ -59,14 +61,14 @@ export class Subdocument {
     return sync.hasUnsavedChanges || (hasPredecessor && !!sync.session.persistence?.isRestoring);
   }
 
-  /** See DocumentSync.losesTyping. */
+  /** See DocumentSync.losesTyping. Without a DocumentSync, no change reaches the store. */
   get losesTyping(): boolean {
-    return !!this.sync?.losesTyping;
+    return this.sync?.losesTyping ?? !!this.failure;
   }
 
-  /** It has a session that writes to the store. */
-  get isStored(): boolean {
-    return !!this.sync?.session.persistence;
+  /** The settings of its session, if that writes to the store. */
+  get storedSettings(): YjsSettings | undefined {
+    return this.sync?.session.persistence && this.sync.yjsOptions;
   }
 
   readonly startSync = (): void => {

@@ -14,7 +14,7 @@ import { Subdocument } from "./subdocument.ts";
  */
 export class Subdocuments {
   private readonly children = new Map<Y.Doc, Subdocument>();
-  /** The children that are not both synced and saved, or have a running transaction. A keystroke visits only these. */
+  /** The children that are not synced, saved and editable, or have a running transaction. A keystroke visits only these. */
   private readonly busyChildren = new Set<Subdocument>();
   /** The children that were unloaded in a transaction of their own. They close when that has ended. */
   private readonly closingChildren = new Set<Subdocument>();
@@ -32,7 +32,7 @@ export class Subdocuments {
     this.watchDocument(root);
   }
 
-  /** DocumentSync.losesTyping holds for an open instance, which is then not saved. */
+  /** DocumentSync.losesTyping holds for a loaded instance. */
   get losesTyping(): boolean {
     return [...this.busyChildren].some(({ losesTyping }) => losesTyping);
   }
@@ -46,6 +46,18 @@ export class Subdocuments {
     );
     merged.isSaved &&= this.listUnreportedDocs().length === 0;
     return merged;
+  }
+
+  /** Returns the instances that have no unsaved changes. */
+  listSavedDocs(): Y.Doc[] {
+    return [...this.children.values()]
+      .filter(({ hasUnsavedChanges }) => !hasUnsavedChanges)
+      .map(({ doc }) => doc);
+  }
+
+  /** Stores and sends the content of those of `docs` that were unloaded before this object existed. */
+  storeUnloadedDocs(docs: Y.Doc[]): void {
+    for (const doc of docs.filter((doc) => !this.children.has(doc))) this.addUnloadedChild(doc);
   }
 
   destroy(): void {
@@ -76,7 +88,8 @@ export class Subdocuments {
     if (previous && this.closingChildren.has(previous)) this.closeUnloadedChild(previous);
     if (!this.children.has(doc)) {
       const documentId = `${this.rootDocumentId}/${doc.guid}`;
-      const child: Subdocument = new Subdocument(this.context, documentId, doc, {
+      const context = { ...this.context, rootId: this.rootDocumentId };
+      const child: Subdocument = new Subdocument(context, documentId, doc, {
         handleTransactionStart: () => this.busyChildren.add(child),
         handleOpen: () => this.closedInstances.stopSending(documentId),
         handleUnload: () => this.handleUnload(child),
@@ -143,7 +156,7 @@ export class Subdocuments {
   }
 
   private closeChild(child: Subdocument): void {
-    const { doc, documentId, failure, hasUnsavedChanges, isStored } = child;
+    const { doc, documentId, failure, hasUnsavedChanges, storedSettings } = child;
     doc.off("subdocs", this.handleSubdocs);
     this.children.delete(doc);
     this.busyChildren.delete(child);
@@ -159,8 +172,8 @@ export class Subdocuments {
       for (const instance of instances) instance.inheritDeletion(failure);
     } else if (successors.length > 0) {
       for (const successor of successors) successor.takeReleasedQueues();
-    } else if (isStored) {
-      const yjs = { keepDeleted: !doc.gc, residency: this.context.residency };
+    } else if (storedSettings) {
+      const yjs = { ...storedSettings, keepDeleted: !doc.gc };
       this.closedInstances.startSending(documentId, yjs, failure);
     }
     for (const instance of instances) this.updateChild(instance);
@@ -168,7 +181,7 @@ export class Subdocuments {
 
   private updateChild(child: Subdocument): void {
     const { isSynced, isSaved } = child.state;
-    const isIdle = isSynced && isSaved && !hasOpenTransaction(child.doc);
+    const isIdle = isSynced && isSaved && !child.losesTyping && !hasOpenTransaction(child.doc);
     if (isIdle) this.busyChildren.delete(child);
     else this.busyChildren.add(child);
   }

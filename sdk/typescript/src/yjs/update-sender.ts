@@ -21,6 +21,11 @@ const RETRY_INTERVAL_MS = 300_000;
  */
 type Phase = "appending" | "upload-due" | "uploading" | "refused";
 
+interface AppendedUpdate extends Update {
+  /** The index of the first queued update that it contains. */
+  firstIndex: number;
+}
+
 /** The provider that an UpdateSender works for. */
 export interface UpdateSenderListener {
   /** Returns the seq of handleStored. */
@@ -41,7 +46,7 @@ export class UpdateSender {
   /** The index of the first queued update that was neither sent nor skipped. */
   private nextIndex = 0;
   /** The updates of the session's pending edits, by client_seq. */
-  private readonly appendedUpdates = new Map<number, Update>();
+  private readonly appendedUpdates = new Map<number, AppendedUpdate>();
   private deletionCount = 0;
   private uploadController?: AbortController;
   private retryTimer?: ReturnType<typeof setTimeout>;
@@ -67,14 +72,15 @@ export class UpdateSender {
     if (this.phase === "refused" && tracker.isSaved) this.setPhase("appending");
     for (let update; this.phase === "appending" && (update = tracker.getUpdate(this.nextIndex));) {
       if (session.state.error) break;
+      const firstIndex = this.nextIndex;
       if (update.isNew) {
         this.nextIndex++;
-        this.appendUpdate(update);
+        this.appendUpdate({ ...update, firstIndex });
       } else if (session.state.isSynced) {
         // Only the sync shows which part of a cache or of restored edits the document lacks.
-        const merged = this.mergeQueue(this.nextIndex);
+        const merged = this.mergeQueue(firstIndex);
         if (!merged) break;
-        this.appendUpdate(merged);
+        this.appendUpdate({ ...merged, firstIndex });
       } else {
         break;
       }
@@ -86,6 +92,26 @@ export class UpdateSender {
   handleDeletion(): void {
     this.deletionCount++;
     if (this.phase === "refused") this.scheduleRetry(DELETION_DEBOUNCE_MS);
+  }
+
+  /**
+   * Takes back the edits that have waited for a connection, if one deletes what another inserts. They are merged
+   * at the sync, so that the deleted content never leaves the device.
+   */
+  withdrawDeletedContent(): void {
+    const { appendedUpdates } = this;
+    if (this.phase !== "appending") return;
+    this.session.withdrawUnsentEdits((clientSeqs) => {
+      const changes = new Changes();
+      for (const clientSeq of clientSeqs) changes.addAll(appendedUpdates.get(clientSeq)!.changes);
+      if (changes.insertions.intersect(changes.deletions).isEmpty) return false;
+      const { firstIndex } = appendedUpdates.get(clientSeqs[0]!)!;
+      this.nextIndex = Math.max(firstIndex, this.tracker.savedCount);
+      const firstUpdate = this.tracker.getUpdate(this.nextIndex);
+      if (firstUpdate) firstUpdate.isNew = false;
+      for (const clientSeq of clientSeqs) appendedUpdates.delete(clientSeq);
+      return true;
+    });
   }
 
   /** See EditSource.handleRestart. */
@@ -110,12 +136,12 @@ export class UpdateSender {
     if (phase === "appending") this.refusal = undefined;
   }
 
-  private appendUpdate({ data, changes }: Update): void {
+  private appendUpdate({ data, changes, firstIndex }: AppendedUpdate): void {
     if (changes.isEmpty) return;
     // The token of an upload is checked only at its start, so it can take any time.
     if (data.length > MAX_BYTES_BEFORE_TOKEN) return this.setPhase("upload-due");
     try {
-      this.appendedUpdates.set(this.session.submit(data), { data, changes });
+      this.appendedUpdates.set(this.session.submit(data), { data, changes, firstIndex });
     } catch (error) {
       if (!hasErrorCode(error, "edit_too_large", "too_many_pending_edits")) throw error;
       this.setPhase("upload-due");

@@ -770,7 +770,11 @@ export interface Response {
   documentId?: string | undefined;
   documentList: DocumentList | undefined;
   changePage: ChangePage | undefined;
-  versionPage: VersionPage | undefined;
+  versionPage:
+    | VersionPage
+    | undefined;
+  /** For Locate and Move: the node's Unix time, by which a client relates its own clock to Edit.time_ms. */
+  timeMs?: number | undefined;
 }
 
 /** Location says where a document is. */
@@ -4808,6 +4812,7 @@ function createBaseResponse(): Response {
     documentList: undefined,
     changePage: undefined,
     versionPage: undefined,
+    timeMs: undefined,
   };
 }
 
@@ -4845,6 +4850,9 @@ export const Response: MessageFns<Response> = {
     }
     if (message.versionPage !== undefined) {
       VersionPage.encode(message.versionPage, writer.uint32(2722).fork()).join();
+    }
+    if (message.timeMs !== undefined) {
+      writer.uint32(5600).int64(message.timeMs);
     }
     return writer;
   },
@@ -4948,6 +4956,14 @@ export const Response: MessageFns<Response> = {
             }
 
             message.versionPage = VersionPage.decode(reader, reader.uint32());
+            continue;
+          }
+          case 700: {
+            if (tag !== 5600) {
+              break;
+            }
+
+            message.timeMs = longToNumber(reader.int64());
             continue;
           }
         }
