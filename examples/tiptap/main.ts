@@ -1,4 +1,4 @@
-import { Client } from "@bivane/client";
+import { BivaneError, Client } from "@bivane/client";
 import { YjsProvider, type YjsProviderState } from "@bivane/client/yjs";
 import { Editor } from "@tiptap/core";
 import { Collaboration } from "@tiptap/extension-collaboration";
@@ -20,6 +20,11 @@ const documentId = parameters.get("doc") ?? "tiptap-example";
 const user = parameters.get("user") ?? "Guest";
 const readOnly = parameters.has("readOnly");
 const tokenUrl = parameters.get("tokenUrl");
+
+// An invalid `doc` or `url` makes a constructor throw.
+addEventListener("error", ({ error }) => {
+  if (error instanceof BivaneError) document.querySelector("output")!.textContent = error.message;
+});
 
 const doc = new Y.Doc();
 // The provider sends whatever the cache holds, so users who share a browser need their own caches.

@@ -1,6 +1,6 @@
 import { join } from "node:path";
-import type { Page } from "playwright-core";
-import { expect, onTestFinished, test } from "vitest";
+import type { Page, Route } from "playwright-core";
+import { beforeEach, describe, expect, onTestFinished, test } from "vitest";
 import { createBrowserContext, launchBrowser, serveBundle } from "../../../web/testing/browser.ts";
 import { DevCluster } from "../../../web/testing/cluster.ts";
 
@@ -56,13 +56,15 @@ test("Lexical editors share text and cursors, and React shows what is saved", as
   expect(await first.textbox.locator("p").count()).toBe(1);
 });
 
-test("a key at a caret that predates the text deletes no saved text", async () => {
+/** Returns the number of deletions that a key causes at a caret that predates the text. */
+async function typeAtEarlyCaret(hasPlugin: boolean): Promise<number> {
   const openEditor = await startExample();
   const first = await openEditor("first-user");
   await first.textbox.pressSequentially("saved");
   await first.pollStatus().toBe("Saved");
 
   const second = await openEditor("second-user", async (page, loadPage) => {
+    if (!hasPlugin) await page.route("**/main.js", removePlugin);
     let isOnline = false;
     await page.routeWebSocket(/./, (socket) =>
       isOnline ? socket.connectToServer() : socket.close(),
@@ -81,7 +83,24 @@ test("a key at a caret that predates the text deletes no saved text", async () =
   });
   await second.page.keyboard.type("x");
   await first.pollText().toBe("xsaved");
-  expect(await deletions.jsonValue()).toEqual({ count: 0 });
+  return (await deletions.jsonValue()).count;
+}
+
+async function removePlugin(route: Route): Promise<void> {
+  const response = await route.fetch();
+  const declaration = "function NormalizeSelectionPlugin() {";
+  const body = (await response.text()).replace(declaration, "$& return null;");
+  await route.fulfill({ response, body });
+}
+
+test("a key at a caret that predates the text deletes no saved text", async () => {
+  expect(await typeAtEarlyCaret(true)).toBe(0);
+});
+
+describe("an application lacks NormalizeSelectionPlugin", () => {
+  let deletionCount: number;
+  beforeEach(async () => void (deletionCount = await typeAtEarlyCaret(false)));
+  test.fails("that key deletes no saved text", () => expect(deletionCount).toBe(0));
 });
 
 test("emoji that share their high surrogate reach another editor as they are typed", async () => {

@@ -100,3 +100,12 @@ test("a viewer whose editor changes the document does not wait for a save", asyn
   await expect.poll(() => page.evaluate(getRefusal)).toBe("read_only");
   await pollStatus(page).toBe("Read-only");
 });
+
+test("an invalid document ID is shown as an error", async () => {
+  const pageUrl = await serveBundle(join(import.meta.dirname, ".."), "main.ts");
+  const page = await (await browser.newContext()).newPage();
+  onTestFinished(() => page.context().close());
+  const query = new URLSearchParams({ url: cluster.nodes[0]!.client_url, doc: "" });
+  await page.goto(`${pageUrl}?${query}`);
+  await pollStatus(page).toMatch(/^documentId must be/);
+});

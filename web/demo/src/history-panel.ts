@@ -1,11 +1,13 @@
 import type { Client, Version } from "@bivane/client";
 import { getElement } from "../../shared/dom.ts";
 
+const REQUEST_TIMEOUT_MS = 10_000;
+
 /** What the panel needs of the user who has opened it. */
 export interface HistoryUser {
   client: Client;
   documentId: string;
-  restoreVersion: (seq: number) => Promise<void>;
+  restoreVersion: (seq: number, signal: AbortSignal) => Promise<void>;
 }
 
 /** A dialog that shows the document after any of its edits, and restores that text. */
@@ -20,8 +22,8 @@ export class HistoryPanel {
   constructor() {
     this.slider.addEventListener("input", () => this.showVersion(this.slider.valueAsNumber));
     this.restoreButton.addEventListener("click", () => {
-      this.runRequest("Restoring…", async (user) => {
-        await user.restoreVersion(this.slider.valueAsNumber);
+      this.runRequest("Restoring…", async (user, signal) => {
+        await user.restoreVersion(this.slider.valueAsNumber, signal);
         this.dialog.close();
       });
     });
@@ -69,12 +71,19 @@ export class HistoryPanel {
     request: (user: HistoryUser, signal: AbortSignal) => Promise<void>,
   ): void {
     this.controller.abort();
-    const { signal } = (this.controller = new AbortController());
+    const controller = (this.controller = new AbortController());
+    const { signal } = controller;
     this.restoreButton.disabled = true;
     this.setStatus(status);
-    request(this.user!, signal).catch((error: unknown) => {
-      if (!signal.aborted) this.setStatus(String(error));
-    });
+    const timer = setTimeout(() => {
+      if (!signal.aborted) this.setStatus(`No answer within ${REQUEST_TIMEOUT_MS / 1000} s`);
+      controller.abort();
+    }, REQUEST_TIMEOUT_MS);
+    request(this.user!, signal)
+      .catch((error: unknown) => {
+        if (!signal.aborted) this.setStatus(String(error));
+      })
+      .finally(() => clearTimeout(timer));
   }
 
   private setStatus(text: string): void {

@@ -64,7 +64,12 @@ class Demo {
     const client = this.panes.find((pane) => pane.client.endpoint)?.client;
     const signal = AbortSignal.timeout(LOCATE_TIMEOUT_MS);
     try {
-      const documentLocation = await client?.locate(documentId, { signal });
+      // A document without a quorum has no location, and its nodes are then the ones to check.
+      const documentLocation = await client
+        ?.locate(documentId, { signal })
+        .catch((error: unknown) => {
+          if (hasErrorCode(error, "deleted")) throw error;
+        });
       // The former owner's state tells a failover from a move.
       const nodes = [
         ...this.placement.nodes,

@@ -79,7 +79,7 @@ export class Pane {
       options.historyPanel.open({
         client: this.client,
         documentId: options.documentId,
-        restoreVersion: (seq) => this.provider.restoreVersion(seq),
+        restoreVersion: (seq, signal) => this.provider.restoreVersion(seq, { signal }),
       }),
     );
 

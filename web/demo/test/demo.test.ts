@@ -82,6 +82,31 @@ test("the history panel brings deleted text back to both editors", async () => {
   expect(await readDocument(left)).toBe(expected);
 });
 
+test("the history panel gives up offline, and a closed one does not restore", async () => {
+  const { page, left, right } = await openDemo();
+  const dialog = page.getByRole("dialog");
+  await typeText(left, "kept");
+  await pollText(left, ".status").toBe("Saved");
+  await left.getByRole("button", { name: "History" }).click();
+  await pollText(dialog, "output").toMatch(/^After edit/);
+  await dialog.getByRole("slider").press("ArrowLeft");
+  await pollText(dialog, "pre").not.toContain("kept");
+  await pollText(dialog, "output").toMatch(/^After edit/);
+  const toggleOffline = () =>
+    left.getByText("Offline", { exact: true }).first().dispatchEvent("click");
+  await toggleOffline();
+  await dialog.getByRole("button", { name: "Restore this version" }).click();
+  await page.keyboard.press("Escape");
+  await left.getByRole("button", { name: "History" }).click();
+  await pollText(dialog, "output").toMatch(/^No answer/);
+  await page.keyboard.press("Escape");
+  await toggleOffline();
+  await typeText(left, "!");
+  await expect.poll(() => readDocument(right)).toContain("kept!");
+  await left.getByRole("button", { name: "History" }).click();
+  await pollText(dialog, "pre").toContain("kept!");
+});
+
 test("the owner and the replicas follow the editors on the tour", async () => {
   const { page, left } = await openDemo("?a=paris&b=london");
   await page.getByRole("button", { name: "Start world tour" }).click();
@@ -193,6 +218,22 @@ test("editing continues when the owner's site is killed", async () => {
   // A repair replaces the replica after 5 s.
   expect(await page.locator("#replicas").textContent()).not.toMatch(/Boston(?! \(down\))/);
   await page.screenshot({ path: join(repositoryDirectory, "out/demo-failover.png") });
+});
+
+test("marks the nodes of a document without a quorum as down", async () => {
+  const { page } = await openDemo("?a=paris&b=paris");
+  await pollText(page, "#owner").toBe("Paris");
+  const documentId = new URL(page.url()).searchParams.get("doc")!;
+  const response = await fetch(
+    `${cluster.getNode("paris").client_url}/v1/docs/${documentId}/location`,
+  );
+  const { replicas } = (await response.json()) as { replicas: { site: string }[] };
+  const pids = replicas
+    .filter(({ site }) => site !== "paris")
+    .map(({ site }) => cluster.getNode(site).pid);
+  for (const pid of pids) process.kill(pid, "SIGSTOP");
+  onTestFinished(() => pids.forEach((pid) => process.kill(pid, "SIGCONT")));
+  await pollText(page, "#replicas").toMatch(/\(down\).*\(down\)/);
 });
 
 test("does not show a stopped cluster as live", async () => {
