@@ -9,6 +9,14 @@
 **Fix.** All fragments of a payload and their request use one connection, so the link drops the payload when that connection closes. Dropping it when the peer's
 boot changes would miss a sender that stays down, and a reset connection.
 
-**Cost.** None. A running sender whose call ends in the middle of a payload does not tell the receiver, which keeps that payload until the next one of its class, or for `payloadLifetime`.
+**Cost.** None.
 
 **Test.** `TestIncompletePayloadOfARestartedNodeIsReleased`.
+
+## A call that ends
+
+**Symptom.** A running sender whose call ended in the middle of a payload did not tell the receiver, which kept the reservation until the next payload of its class, or for a minute.
+
+**Fix.** In place of the request that it drops, the sender sends an empty fragment that continues no payload. Every release drops its payload at such a fragment, so the format is unchanged.
+
+**Test.** `TestPayloadOfAnEndedCallIsReleasedAtItsReceiver`.

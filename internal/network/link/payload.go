@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,14 @@ func (q *SendQueue) pushPayload(message *wire.Message) *wire.Message {
 	detached := replacePayload(message, nil)
 	detached.PayloadQueue = uint32(q.class) + 1
 	return detached
+}
+
+// cancelPayload replaces a request that is not sent after all. The receiver drops its payload at any fragment that does not continue it.
+func (c *connection) cancelPayload(class admission.Class) {
+	message := &wire.Message{PayloadQueue: uint32(class) + 1, Body: &wire.Message_PayloadFragment{
+		PayloadFragment: &wire.PayloadFragment{Offset: math.MaxUint32},
+	}}
+	c.addToFrame(message, message.SizeVT())
 }
 
 func replacePayload(message *wire.Message, payload []byte) *wire.Message {

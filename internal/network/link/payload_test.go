@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/network/link"
 )
 
 func TestLateFragmentsOfAnEarlierConnectionDoNotEnterAnotherRequest(t *testing.T) {
@@ -60,4 +61,19 @@ func TestPayloadBeyondTheMemoryBudgetIsRefusedWithoutABuffer(t *testing.T) {
 	n.waitUntil(time.Minute, func() bool { return failure != nil })
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code)
 	require.Equal(t, 4<<20, b.env.Admission.GetFreeBytes(admission.Control))
+}
+
+func TestPayloadOfAnEndedCallIsReleasedAtItsReceiver(t *testing.T) {
+	n, a, b := startPair(t)
+	b.holdsCalls, b.env.Allocate = true, func(int, func([]byte)) {}
+	request := &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Data: make([]byte, 32<<20)}}}
+	var call *link.Call
+	a.runTurn(func() {
+		call = a.getLink(b).GetQueue(admission.Background).Call(wire.NewRequestMessage("1", request), time.Minute, func(*wire.Message, error) {})
+	})
+	n.waitUntil(time.Second, func() bool { return b.env.Admission.GetReservedBytes(admission.Background) > 0 })
+	a.runTurn(call.Cancel)
+	n.runFor(time.Second)
+	require.Empty(t, b.messages, "the call has ended before its request was sent")
+	require.Zero(t, b.env.Admission.GetReservedBytes(admission.Background))
 }

@@ -190,6 +190,9 @@ func (q *SendQueue) sendMessage() int {
 		next.stream.queuedCount--
 	}
 	if next.callID != 0 && q.peer.calls.byID[next.callID] == nil {
+		if next.message.PayloadQueue != 0 && next.message.GetPayloadFragment() == nil {
+			next.connection.cancelPayload(q.class)
+		}
 		return 0
 	}
 	if next.stream != nil {
