@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -10,9 +11,11 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 func (c *cluster) setDiskPressure(pressure host.DiskPressure, nodes ...*world.Node) {
@@ -121,6 +124,19 @@ func TestHeldReplicaCompletesTheQuorumOfAReadAfterAFailure(t *testing.T) {
 	c, full := fillOneOfThreeSites(t, 1)
 	c.listRankedReplicas()[0].Crash()
 	require.EqualValues(t, 17, c.submitRead(c.GetSiteIndex(full), 16).Page.GetSeq())
+}
+
+// journal/bugs/full-disk-and-failure-stop-edits.md
+func TestDocumentWithAHeldReplicaTakesAnEditAfterAFailure(t *testing.T) {
+	c, full := fillOneOfThreeSites(t, 1)
+	c.listRankedReplicas()[0].Crash()
+	c.RunFor(timeouts.Recovery)
+	var symptom error
+	if failure := c.submitAppend(c.GetSiteIndex(full), newAppend(18, "last")).Error; failure != nil {
+		require.True(t, failure.IsRetryable())
+		symptom = errors.New(failure.Message)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
 
 func TestFormerOwnerWithAFullDiskLearnsOfItsSuccessorAtOnce(t *testing.T) {

@@ -1,6 +1,7 @@
 package compaction_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -11,11 +12,14 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/serving/service"
 	"github.com/bivane/fabric/internal/serving/service/servicetest"
 )
 
@@ -87,4 +91,22 @@ func TestRequestsWithoutMemoryDoNotDecodeTheirDocument(t *testing.T) {
 	require.Nil(t, <-results)
 	require.Nil(t, <-results)
 	require.Zero(t, loop.GetReservedBytes(admission.Background))
+}
+
+// journal/bugs/yjs-document-exceeds-memory-budget.md
+func TestProviderSyncsADocumentThatTheNodeCannotDecode(t *testing.T) {
+	loop, fabric := capacitytest.NewLoop(), servicetest.New(t)
+	handler := newRequestHandler(loop, fabric)
+	for _, update := range [][]byte{encodeMapEntries(100_000), yjstest.EncodeInsertion(2, 0, "x")} {
+		_, failure := handler.StoreUpdate(t.Context(), httpapi.Target{DocumentID: documentID}, update)
+		require.Nil(t, failure)
+	}
+	loop.SetMemory(4<<20, 0)
+	var symptom error
+	options := &service.OpenOptions{DocumentID: documentID}
+	if _, failure := handler.MergePage(t.Context(), options, yjs.StateVector{}, fabric.ReadAll(documentID)); failure != nil {
+		require.Equal(t, protocol.CodeOverloaded, failure.GetCode())
+		symptom = errors.New(failure.GetMessage())
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
