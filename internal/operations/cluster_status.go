@@ -47,6 +47,7 @@ func (m *Manager) CollectStatus(isFresh bool, done func(*wire.ClusterStatus)) {
 				return
 			}
 			checkFailureDomains(status)
+			checkRefusedRepairs(status)
 			m.auditHomeShards(collected, isFresh, func(result *auditResult) {
 				// The shards of a late site would count as unreachable.
 				if markLate(status, result.lateSites, "so documents without a reachable replica are not counted"); len(result.lateSites) == 0 {
@@ -91,6 +92,16 @@ func checkFailureDomains(status *wire.ClusterStatus) {
 		status.Problems = append(status.Problems, "documents cannot be created or fully replicated: "+shortage.Error())
 	} else if shortage := DescribeShardShortage(status); shortage != "" {
 		status.Problems = append(status.Problems, "a drain or a repair cannot finish: "+shortage)
+	}
+}
+
+// checkRefusedRepairs names a node that is not full, but has too little space for a replica that may be missing.
+func checkRefusedRepairs(status *wire.ClusterStatus) {
+	index := slices.IndexFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.RefusedRepairBytes > 0 })
+	if index >= 0 && status.UnderReplicatedSplits > 0 {
+		node := status.Nodes[index]
+		status.Problems = append(status.Problems, fmt.Sprintf("node %q has refused the repair of a replica of %d bytes, which needs "+
+			"at least 1.5 times that above its disk's margin: free disk space, or add a node", node.Name, node.RefusedRepairBytes))
 	}
 }
 

@@ -37,10 +37,20 @@ The state for a replica that the node already has is never refused, just as its 
 **Fix.** A refusal sets no flag. The node that asked skips the refusing node for that group for 30 s. The largest import counts 1.5 times, and states of one chunk
 may take 1/32 of the spare space between two measurements, whatever is reserved.
 
-**Cost.** One more field in wire format 3. A node refuses a document that would fit once but not 1.5 times, and its status does not show that.
+**Cost.** One more field in wire format 3. A node refuses a document that would fit once but not 1.5 times.
 Documents above 64 KiB may wait for a large import, and for 30 s more.
 
 **Tests.** `TestRefusedSizeAffectsNoOtherDocument`, `TestDocumentThatDoesNotFitTwiceIsRepaired` and `TestLargeImportLeavesBoundedSpaceForSmallStates`.
 
 Another model tester showed that a move then failed although another node of its site had space. Moves and returns now skip the refusing node too
 (`TestMoveUsesAnotherNodeOfItsSiteAfterARefusedSize`).
+
+## No status explained a refused repair
+
+**Symptom.** If the only spare node refused a document's size, the document stayed under-replicated, and every node was `healthy`.
+
+**Fix.** A node reports the size of the last repair that it has refused, for two minutes. Status turns that into a problem while any document is under-replicated. No placement depends on it.
+
+**Cost.** One field of the node's status. The problem may name a node whose refusal another node has made up for.
+
+**Test.** `TestStatusExplainsARepairThatNoDiskHasSpaceFor`.

@@ -17,6 +17,8 @@ const (
 	// sizeRefusalLifetime is how long a node is not chosen for a group whose state it had no space for.
 	sizeRefusalLifetime = 30 * time.Second
 	maxSizeRefusalCount = 16384
+	// refusalReportLifetime exceeds the interval at which an owner repeats a refused repair.
+	refusalReportLifetime = 4 * sizeRefusalLifetime
 )
 
 var errNoDiskSpace = errors.New("its disk has too little free space")
@@ -45,6 +47,20 @@ func (m *Migrator) SetSpareDiskBytes(spareBytes int64) {
 func (m *Migrator) HasRefusedSize(key string, node *wire.Node) bool {
 	expiresAt, found := m.sizeRefusals.Peek(reservationID{key, node.Name})
 	return found && m.env.Clock.Now() < expiresAt
+}
+
+// refusedRepair is the last repair for which this node had no disk space.
+type refusedRepair struct {
+	sizeBytes uint64
+	expiresAt time.Duration
+}
+
+// GetRefusedRepairBytes returns the size of a replica whose repair this node has recently refused for lack of disk space, or 0.
+func (m *Migrator) GetRefusedRepairBytes() uint64 {
+	if m.env.Clock.Now() >= m.refusedRepair.expiresAt {
+		return 0
+	}
+	return m.refusedRepair.sizeBytes
 }
 
 // countNewBytes returns how much a state of stateBytes adds to the disk. It either continues the retained copy of key, or replaces it.

@@ -140,7 +140,8 @@ type Migrator struct {
 	operatorWindowBytes int
 	disk                diskBudget
 	// sizeRefusals holds when each refusal for lack of disk space expires.
-	sizeRefusals *simplelru.LRU[reservationID, time.Duration]
+	sizeRefusals  *simplelru.LRU[reservationID, time.Duration]
+	refusedRepair refusedRepair
 }
 
 // move is a move that this node started as the owner.

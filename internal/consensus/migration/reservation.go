@@ -180,6 +180,10 @@ func (m *Migrator) admitReplica(key string, request *wire.Reserve, done func(err
 		return
 	}
 	if err := m.admitStateSize(key, request.SizeBytes); err != nil {
+		// The documents of a refused batch are reserved again one by one.
+		if request.Priority.GetRepair() && request.BatchSize == 0 {
+			m.refusedRepair = refusedRepair{request.SizeBytes, m.env.Clock.Now() + refusalReportLifetime}
+		}
 		done(err)
 		return
 	}

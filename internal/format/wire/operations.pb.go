@@ -1145,8 +1145,10 @@ type NodeStatus struct {
 	CutOff bool `protobuf:"varint,71,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Closed y-websocket connections whose updates only this node has.
 	QueuedConnections uint32 `protobuf:"varint,72,opt,name=queued_connections,json=queuedConnections,proto3" json:"queued_connections,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not 0, the size of the last replica whose repair the node has refused within two minutes, for lack of disk space.
+	RefusedRepairBytes uint64 `protobuf:"varint,570,opt,name=refused_repair_bytes,json=refusedRepairBytes,proto3" json:"refused_repair_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1392,6 +1394,13 @@ func (x *NodeStatus) GetCutOff() bool {
 func (x *NodeStatus) GetQueuedConnections() uint32 {
 	if x != nil {
 		return x.QueuedConnections
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRefusedRepairBytes() uint64 {
+	if x != nil {
+		return x.RefusedRepairBytes
 	}
 	return 0
 }
@@ -2000,7 +2009,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\x9a\t\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xcd\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2035,7 +2044,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18< \x01(\rR\x11maxClusterVersion\x12/\n" +
 	"\x13restoring_documents\x18F \x01(\rR\x12restoringDocuments\x12\x17\n" +
 	"\acut_off\x18G \x01(\bR\x06cutOff\x12-\n" +
-	"\x12queued_connections\x18H \x01(\rR\x11queuedConnections\"\x9b\x01\n" +
+	"\x12queued_connections\x18H \x01(\rR\x11queuedConnections\x121\n" +
+	"\x14refused_repair_bytes\x18\xba\x04 \x01(\x04R\x12refusedRepairBytes\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +

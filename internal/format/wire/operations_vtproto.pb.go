@@ -419,6 +419,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.RestoringDocuments = m.RestoringDocuments
 	r.CutOff = m.CutOff
 	r.QueuedConnections = m.QueuedConnections
+	r.RefusedRepairBytes = m.RefusedRepairBytes
 	if rhs := m.UnawareNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1676,6 +1677,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusedRepairBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedRepairBytes))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.UnawareNodes) > 0 {
 		for iNdEx := len(m.UnawareNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnawareNodes[iNdEx])
@@ -2923,6 +2931,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RefusedRepairBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedRepairBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6478,6 +6489,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnawareNodes = append(m.UnawareNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 570:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedRepairBytes", wireType)
+			}
+			m.RefusedRepairBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedRepairBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

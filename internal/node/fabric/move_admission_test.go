@@ -179,6 +179,21 @@ func TestDocumentThatDoesNotFitTwiceIsRepaired(t *testing.T) {
 	require.True(t, c.RunUntil(3*time.Minute, isRepaired))
 }
 
+// journal/bugs/transfers-overfill-node.md
+func TestStatusExplainsARepairThatNoDiskHasSpaceFor(t *testing.T) {
+	c, survivors, isRepaired := startLargeRepair(t, largeDocumentBytes*5/4)
+	for range 3 {
+		require.False(t, c.RunUntil(2*time.Minute, isRepaired))
+		require.Contains(t, fmt.Sprint(c.collectStatus().Problems), "has refused the repair of a replica")
+	}
+	for _, node := range survivors {
+		node.Do(func() { getFabric(node).SetSpareDiskBytes(1 << 30) })
+	}
+	require.True(t, c.RunUntil(2*time.Minute, isRepaired))
+	c.RunFor(10 * time.Second)
+	require.Empty(t, c.collectStatus().Problems)
+}
+
 func TestMoveUsesAnotherNodeOfItsSiteAfterARefusedSize(t *testing.T) {
 	for nodeIndex := range nodesPerSite {
 		t.Run(strconv.Itoa(nodeIndex), func(t *testing.T) {
