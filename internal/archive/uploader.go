@@ -40,9 +40,15 @@ type Uploader struct {
 	tombstones *tombstoneQueue
 	statistics *Statistics
 
-	waiting, waitingBackfill []*upload
+	waiting, waitingBackfill []waitingUpload
 	runningCount             int
 	finalBytes               int
+}
+
+type waitingUpload struct {
+	task      duty.SuspendedTask
+	archiveID uint64
+	done      func(*wire.DutyMark)
 }
 
 // GetPolicy implements duty.Worker.
@@ -60,8 +66,7 @@ func (u *Uploader) getArchivers(replica *replication.Replica) *archiverSet {
 
 // Run implements duty.Worker.
 func (u *Uploader) Run(task duty.Task, done func(*wire.DutyMark)) {
-	archivers := u.getArchivers(task.Replica)
-	next := &upload{Task: task, uploader: u, archivers: archivers, archiveID: archivers.getArchiveID(), term: task.Replica.Term(), done: done}
+	next := waitingUpload{task.Suspend(), u.getArchivers(task.Replica).getArchiveID(), done}
 	if task.IsBackfill {
 		u.waitingBackfill = append(u.waitingBackfill, next)
 	} else {
@@ -75,11 +80,18 @@ func (u *Uploader) startWaiting() {
 	u.startUploads(&u.waitingBackfill, maxBackfillCount)
 }
 
-func (u *Uploader) startUploads(queue *[]*upload, maxRunningCount int) {
-	for ; u.runningCount < maxRunningCount && len(*queue) > 0; u.runningCount++ {
+func (u *Uploader) startUploads(queue *[]waitingUpload, maxRunningCount int) {
+	for u.runningCount < maxRunningCount && len(*queue) > 0 {
 		next := (*queue)[0]
-		(*queue)[0], *queue = nil, (*queue)[1:]
-		next.scheduleStep(next.start)
+		(*queue)[0], *queue = waitingUpload{}, (*queue)[1:]
+		task, isOwned := next.task.Resume()
+		if !isOwned {
+			u.env.Clock.Schedule(0, func() { next.done(nil) })
+			continue
+		}
+		u.runningCount++
+		started := &upload{Task: task, uploader: u, archivers: u.getArchivers(task.Replica), archiveID: next.archiveID, term: task.Replica.Term(), done: next.done}
+		started.scheduleStep(started.start)
 	}
 }
 

@@ -27,8 +27,8 @@ type Directory struct {
 	// publications holds the unsent updates of each home shard that has some, or a command in flight.
 	publications map[string]*publication
 	isQueued     map[*replication.Replica]bool
-	// isDeferred holds the replicas whose publication is a deferred step.
-	isDeferred map[*replication.Replica]bool
+	// isDeferred holds the keys whose publication is a deferred step.
+	isDeferred map[string]bool
 
 	// comparisons is keyed by the key of a home shard.
 	comparisons map[string]*comparisonQueue
@@ -44,7 +44,7 @@ func New(
 	d := &Directory{
 		env: env, links: links, engine: engine, router: router, chooseMembers: chooseMembers, isRemoved: isRemoved,
 		publications: map[string]*publication{}, isQueued: map[*replication.Replica]bool{},
-		isDeferred: map[*replication.Replica]bool{}, comparisons: map[string]*comparisonQueue{},
+		isDeferred: map[string]bool{}, comparisons: map[string]*comparisonQueue{},
 	}
 	d.reporter = &reporter{
 		Directory: d, ledger: map[string]*wire.ClusterEntry{}, started: map[string]*wire.ClusterEntry{}, reportKey: reportKeyPrefix + env.Self.Name,

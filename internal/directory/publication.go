@@ -103,14 +103,15 @@ func (d *Directory) AwaitTombstone(replica *replication.Replica, done func()) {
 // DeferPublication publishes a record whose configuration is not new, when the node has CPU to spare.
 // Until then the previous record still leads to this replica. If only the epoch is new, it renews the hints.
 func (d *Directory) DeferPublication(replica *replication.Replica) {
-	if d.isDeferred[replica] || replica.IsPublished() && (replica.IsBackground() || len(d.isDeferred) >= maxDeferredHintCount) {
+	key := replica.Key()
+	if d.isDeferred[key] || replica.IsPublished() && (replica.IsBackground() || len(d.isDeferred) >= maxDeferredHintCount) {
 		return
 	}
-	d.isDeferred[replica] = true
+	d.isDeferred[key] = true
 	d.env.Admission.Defer(admission.Move, time.Millisecond, func() {
-		delete(d.isDeferred, replica)
-		switch {
-		case !replica.IsOwner():
+		delete(d.isDeferred, key)
+		switch replica := d.engine.Find(key); {
+		case replica == nil || !replica.IsOwner():
 		case replica.IsPublished():
 			d.router.PushRecord(replica.Key(), replica.Record())
 		default:

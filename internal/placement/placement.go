@@ -55,6 +55,8 @@ type Placer struct {
 	pingedSites map[string]bool
 
 	reversalCount uint64
+	// emptiedUntilUnix is the latest time in any entry of an emptied node.
+	emptiedUntilUnix int64
 }
 
 // New returns a placer for documents of replicaCount voters.

@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -88,7 +89,7 @@ func (m *Migrator) MoveClosed(replica *replication.ClosedReplica, plan Plan, don
 	added := &closedMove{replica: replica, plan: plan, done: done}
 	if len(route.learners) > 0 {
 		added.chunk, added.sizeBytes = replica.ReadState(maxClosedStateBytes)
-		if added.chunk == nil || !m.env.Admission.TryReserve(getClass(plan.Priority), added.sizeBytes, 0) {
+		if added.chunk == nil || !m.env.Admission.TryReserveMoveStep(getClass(plan.Priority), added.sizeBytes) {
 			return false
 		}
 	}
@@ -176,7 +177,7 @@ func (b *closedBatch) runSteps(steps []func(next func())) {
 func (b *closedBatch) endMove(move *closedMove) {
 	m := b.migrator
 	move.replica.Release()
-	m.env.Admission.Release(getClass(move.plan.Priority), move.sizeBytes)
+	m.env.Admission.Release(admission.Repair, move.sizeBytes)
 	if m.closedMoveCount--; move.err == nil {
 		m.statistics.CompletedMoves++
 	} else if move.replica.IsWritten() {

@@ -67,7 +67,6 @@ type sender struct {
 	windowBytes int
 	// reservedBytes is what the transfer holds of the node's memory budget.
 	reservedBytes int
-	reservedClass admission.Class
 	// isWaiting is set while the next chunk waits for the link, the memory budget or the throttle.
 	isWaiting, isStopped bool
 }
@@ -195,7 +194,7 @@ func (s *sender) queueChunk() {
 	}
 	// Sending what is already in memory needs no admission, and frees that memory.
 	if isNew && (s.export == nil || s.export.CountBufferedBytes() == 0) {
-		if retryAfter, isAdmitted := env.Admission.Admit(getClass(s.priority), 0); !isAdmitted {
+		if retryAfter, isAdmitted := env.Admission.AdmitMoveStep(getClass(s.priority), 0); !isAdmitted {
 			env.Clock.AfterFunc(retryAfter, retry)
 			return
 		}
@@ -251,10 +250,8 @@ func (s *sender) readChunk() {
 
 // reserveMemory changes the transfer's part of the memory budget to sizeBytes.
 func (s *sender) reserveMemory(sizeBytes int) {
-	controller := s.migrator.env.Admission
-	controller.Release(s.reservedClass, s.reservedBytes)
-	s.reservedClass, s.reservedBytes = getClass(s.priority), sizeBytes
-	controller.Reserve(s.reservedClass, s.reservedBytes)
+	s.migrator.env.Admission.Reserve(admission.Repair, sizeBytes-s.reservedBytes)
+	s.reservedBytes = sizeBytes
 }
 
 func (s *sender) handleAck(reply *wire.Message, err error) {

@@ -119,6 +119,15 @@ func (r *Recovery) HandleHealthChange(peer *link.Peer) {
 	}
 }
 
+// HandleMemberBehind compares the replica of key with peer in the next pass, or all of them when peer returns.
+func (r *Recovery) HandleMemberBehind(key string, peer *link.Peer) {
+	if peer.IsAvailable() {
+		r.compareAgain(key, peer)
+	} else {
+		r.getAbsence(peer).hasMissedQuery = true
+	}
+}
+
 // compareAgain compares the replica of key with peer in the next pass.
 func (r *Recovery) compareAgain(key string, peer *link.Peer) {
 	r.next.replicas[sharedReplica{key, peer}] = true

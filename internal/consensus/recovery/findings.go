@@ -11,13 +11,20 @@ type memberKey struct {
 	replicaID uint64
 }
 
+// deficiency is a finding about one replica.
+type deficiency struct {
+	passNumber int
+	// behindEpoch is 0 for a lost replica. Otherwise the replica was behind in a group whose last owner had this epoch.
+	behindEpoch uint64
+}
+
 // findings holds what the comparisons have found out, so that a census counts closed groups too.
-// Each value is the number of the pass that repeats the comparison. The entry expires when that
+// Each entry has the number of the pass that repeats the comparison. The entry expires when that
 // pass ends, unless the pass has renewed it.
 type findings struct {
 	passNumber      int
 	unverifiedPeers map[*link.Peer]int
-	deficient       map[memberKey]int
+	deficient       map[memberKey]deficiency
 }
 
 func (f *findings) markUnverified(peer *link.Peer) {
@@ -27,16 +34,19 @@ func (f *findings) markUnverified(peer *link.Peer) {
 	f.unverifiedPeers[peer] = f.passNumber + 1
 }
 
-func (f *findings) markDeficient(key string, replicaID uint64) {
+// markDeficient marks a lost replica.
+func (f *findings) markDeficient(key string, replicaID uint64) { f.markBehind(key, replicaID, 0) }
+
+func (f *findings) markBehind(key string, replicaID, epoch uint64) {
 	if f.deficient == nil {
-		f.deficient = map[memberKey]int{}
+		f.deficient = map[memberKey]deficiency{}
 	}
-	f.deficient[memberKey{key, replicaID}] = f.passNumber + 1
+	f.deficient[memberKey{key, replicaID}] = deficiency{f.passNumber + 1, epoch}
 }
 
 func (f *findings) expireEntries() {
 	maps.DeleteFunc(f.unverifiedPeers, func(_ *link.Peer, passNumber int) bool { return passNumber <= f.passNumber })
-	maps.DeleteFunc(f.deficient, func(_ memberKey, passNumber int) bool { return passNumber <= f.passNumber })
+	maps.DeleteFunc(f.deficient, func(_ memberKey, found deficiency) bool { return found.passNumber <= f.passNumber })
 	if len(f.deficient) == 0 {
 		f.deficient = nil
 	}
@@ -48,9 +58,17 @@ func (r *Recovery) IsUnverified(peer *link.Peer) bool {
 	return r.postponed[peer] || r.findings.unverifiedPeers[peer] > 0
 }
 
-// IsDeficient reports whether a recent comparison found a replica of key lost, or behind without an owner.
+// IsDeficient reports whether a recent comparison found a replica of key lost.
 func (r *Recovery) IsDeficient(key string, replicaID uint64) bool {
-	return r.findings.deficient[memberKey{key, replicaID}] > 0
+	found, isMarked := r.findings.deficient[memberKey{key, replicaID}]
+	return isMarked && found.behindEpoch == 0
+}
+
+// IsBehind reports whether a recent comparison found a replica of key behind without an owner, and the group has had no new owner
+// since. An owner sends the missing entries, and reports the members that stay behind.
+func (r *Recovery) IsBehind(key string, replicaID uint64) bool {
+	epoch := r.findings.deficient[memberKey{key, replicaID}].behindEpoch
+	return epoch != 0 && r.engine.Catalog().FindState(key).GetRecord().GetEpoch() <= epoch
 }
 
 // HandleQuarantinedMember counts the replica as deficient. The comparisons renew that until it is replaced.

@@ -3,8 +3,10 @@ package recovery
 import (
 	"slices"
 
+	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 )
 
 // reconcileReplicas asks for an owner if a replica is lost or behind, or if a move or a deletion may have
@@ -26,12 +28,14 @@ func (s *survey) reconcileReplicas(answers round) {
 				isTracked = false
 				s.compareAgain(s.key, answer.peer)
 			}
-			if answer.isLost() || !hasLeader && answer.getLastPosition().IsBefore(last) {
+			if answer.isLost() {
 				s.findings.markDeficient(s.key, answer.member.ReplicaId)
+			} else if !hasLeader && answer.getLastPosition().IsBefore(last) {
+				s.findings.markBehind(s.key, answer.member.ReplicaId, max(1, s.state.Record.Epoch))
 			}
 		}
 	}
-	if isSettled || len(pending) == 0 && s.isLeaderReplicating(answers) {
+	if isSettled || len(pending) == 0 && (s.isLeaderReplicating(answers) || s.awaitsDiskSpace(answers, last)) {
 		s.finishSurvey(isSettled || isTracked)
 		return
 	}
@@ -39,6 +43,18 @@ func (s *survey) reconcileReplicas(answers round) {
 		return slices.ContainsFunc(answers, func(a *answer) bool { return a.member.ReplicaId == member.ReplicaId && a.isLost() })
 	}, func() { s.done(isTracked) })
 	s.unregisterSurvey()
+}
+
+// awaitsDiskSpace reports whether each member that differs from this replica, whose log ends at last, can only catch up
+// on a disk that takes no appends. An owner would wait for that in memory.
+func (s *survey) awaitsDiskSpace(answers round, last raft.Position) bool {
+	return !s.newest.Configuration.Deleted && !location.IsShardKey(s.key) && !slices.ContainsFunc(answers, func(a *answer) bool {
+		lagging := a.peer
+		if last.IsBefore(a.getLastPosition()) {
+			lagging = s.links.Self()
+		}
+		return a.isLost() || a.getLastPosition() != last && lagging.GetDiskPressure() <= host.GetGrowthLimit(0)
+	})
 }
 
 // isLeaderReplicating reports whether the leader of the newest known term has answered, and ordinary

@@ -80,6 +80,9 @@ func (c *ClosedReplica) IsOpen() bool { return false }
 // ShouldLeaveDisk implements View. Only a write makes a document leave a low disk.
 func (c *ClosedReplica) ShouldLeaveDisk(*link.Peer) bool { return false }
 
+// HasPendingWork is catalog.HasPendingWork for the replica's state.
+func (c *ClosedReplica) HasPendingWork() bool { return catalog.HasPendingWork(c.state) }
+
 // Term returns the current Raft term.
 func (c *ClosedReplica) Term() uint64 { return c.state.Term }
 

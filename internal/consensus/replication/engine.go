@@ -61,6 +61,8 @@ type Handler interface {
 	HandleUnknownSender(key string, sender *link.Peer, senderID uint64)
 	// HandleUnrepairedLoss reports that a leader has stopped before it replaced a lost member on peer.
 	HandleUnrepairedLoss(peer *link.Peer)
+	// HandleMemberBehind reports that a leader has closed the group of key, although a member on peer may lack entries.
+	HandleMemberBehind(key string, peer *link.Peer)
 	// HandleQuarantinedMember reports that peer has lost the replica replicaID of key to a damaged block.
 	HandleQuarantinedMember(key string, peer *link.Peer, replicaID uint64)
 	// HandleUnload reports that an idle replica has left memory.
@@ -103,7 +105,9 @@ type Engine struct {
 	replicas map[string]*Replica
 	// loaded holds the same replicas in a deterministic order.
 	loaded []*Replica
-	tails  *tailCache
+	// sweepLoadCount is the number of those that LoadForSweep has loaded recently.
+	sweepLoadCount int
+	tails          *tailCache
 	// evictionQueue holds the followers to evict at the end of the turn.
 	evictionQueue []*Replica
 	evictionCount int

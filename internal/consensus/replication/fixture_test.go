@@ -67,6 +67,7 @@ func (*fixtureHost) HandleOwnershipStop(*Replica)                        {}
 func (*fixtureHost) HandleOwnerChange(*Replica)                          {}
 func (*fixtureHost) HandleRecord(string, *wire.Record)                   {}
 func (*fixtureHost) HandleUnload(string, *wire.ReplicaState)             {}
+func (*fixtureHost) HandleMemberBehind(string, *link.Peer)               {}
 func (*fixtureHost) HasRevivedHomeShard(string) bool                     { return false }
 func (*fixtureHost) IsVoid(string) bool                                  { return false }
 func (*fixtureHost) Apply(*wire.Entry)                                   {}

@@ -1,13 +1,13 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const (
@@ -24,6 +24,8 @@ const (
 	// followerIdleTimeout applies while the owner has not closed the group.
 	followerIdleTimeout = 5 * time.Minute
 	minimumIdleTimeout  = 3 * time.Second
+	// fullIdleTimeout applies under memoryFull, and is also the interval between the idle checks then.
+	fullIdleTimeout = 250 * time.Millisecond
 )
 
 func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
@@ -37,7 +39,10 @@ func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 	e.catalog.PinState(key, state)
 	e.replicas[key] = replica
 	e.loaded = append(e.loaded, replica)
-	e.unloadTimer.RunWithin(unloadInterval)
+	e.env.Admission.AddLoadedBytes(LoadedReplicaBytes)
+	if e.unloadCursor == 0 {
+		e.unloadTimer.RunWithin(e.getMemoryPressure().getUnloadInterval())
+	}
 	// The stored commit index may be after the checkpoint.
 	replica.finishStep()
 	return replica
@@ -48,8 +53,8 @@ func (e *Engine) unloadIdleReplicas() {
 		e.unloadCursor = len(e.loaded)
 	}
 	// Idle replicas are a cache, so they give their memory to new ones.
-	isMemoryShort, pause := e.env.Admission.GetFreeBytes(admission.Background) < 0, unloadPause
-	if isMemoryShort {
+	pressure, pause := e.getMemoryPressure(), unloadPause
+	if pressure != memoryAmple {
 		pause = host.NextTurnDelay
 	}
 	for budget := maxIdleChecksPerTurn; budget > 0; budget-- {
@@ -58,7 +63,11 @@ func (e *Engine) unloadIdleReplicas() {
 			break
 		}
 		e.unloadCursor--
-		if replica := e.loaded[e.unloadCursor]; replica.isIdle(isMemoryShort) && (isMemoryShort || replica.prepareClose()) {
+		replica := e.loaded[e.unloadCursor]
+		if replica.sweepShareEndsAt <= e.getTime() {
+			replica.releaseSweepShare()
+		}
+		if replica.isIdle(pressure) && (pressure != memoryAmple || replica.prepareClose()) {
 			replica.closeIdle()
 			budget -= idleChecksPerUnload
 		} else if replica.releaseFollowers() {
@@ -70,23 +79,51 @@ func (e *Engine) unloadIdleReplicas() {
 	if e.unloadCursor > 0 {
 		e.unloadTimer.Reset(pause)
 	} else if len(e.loaded) > 0 {
-		e.unloadTimer.Reset(unloadInterval)
+		e.unloadTimer.Reset(pressure.getUnloadInterval())
 	}
 }
 
 func (r *Replica) isInUse() bool { return r.pinCount > 0 || r.election.phase != electionIdle }
 
-func (r *Replica) isIdle(isMemoryShort bool) bool {
-	idleDuration := r.engine.getTime() - r.lastUsedAt
+func (r *Replica) isIdle(pressure memoryPressure) bool {
+	idleDuration, minDuration := r.engine.getTime()-r.lastUsedAt, minimumIdleTimeout
+	// Requests load replicas without a limit on their number, so a full node unloads them at the same rate.
+	if pressure == memoryFull && r.sweepShareEndsAt == 0 && (r.hasServed || r.leadership == nil) && !location.IsShardKey(r.key) {
+		minDuration = fullIdleTimeout
+	}
 	switch {
-	case idleDuration < minimumIdleTimeout || r.isInUse():
+	case idleDuration < minDuration || r.isInUse():
+		return false
+	case r.leadership != nil && r.sweepShareEndsAt != 0 && slices.ContainsFunc(r.endpoints, func(member endpoint) bool { return member.isLost() }):
+		// The repair that a sweep has woken the group for is still queued, and only a loaded leader knows of the loss.
 		return false
 	case r.leadership != nil:
-		return !r.isMonitored && (!r.hasServed || isMemoryShort || idleDuration >= ownerIdleTimeout) && !catalog.HasOwnerDuties(r.state)
+		return (!r.hasServed || pressure != memoryAmple || idleDuration >= ownerIdleTimeout) && r.canLeaveWork(pressure)
 	default:
 		// A document's follower without a tail awaits no close notice.
 		return r.core.LeaderID() == 0 || !r.isActiveVoter || idleDuration >= followerIdleTimeout ||
-			len(r.log.Unapplied()) == 0 && !r.state.HasTail && !location.IsShardKey(r.key)
+			(len(r.log.Unapplied()) == 0 && !r.state.HasTail || pressure != memoryAmple) && !location.IsShardKey(r.key)
+	}
+}
+
+// canLeaveWork reports whether an idle leader may close, although it may be waiting for a member or for its home shard. That wait
+// has no bound, so it continues only while the node has room. A comparison finds the member again, and the repairer's sweep the duty.
+func (r *Replica) canLeaveWork(pressure memoryPressure) bool {
+	hasDuties := catalog.HasOwnerDuties(r.state)
+	if !r.isMonitored && !hasDuties {
+		return true
+	}
+	isCrowded := pressure != memoryAmple || !hasDuties && r.engine.shouldEvict()
+	return isCrowded && r.IsOwner() && r.IsInService() && len(r.exports) == 0 && !r.core.Leader().HasPendingWork() && !location.IsShardKey(r.key)
+}
+
+// reportMembersBehind has the members of a closing leader compared again if they lack entries.
+func (r *Replica) reportMembersBehind() {
+	for _, member := range r.endpoints {
+		progress := r.findProgress(member.replicaID)
+		if progress != nil && !progress.WasRetiredEarlier() && !member.peer.IsSelf() && !member.isLost() && progress.MatchIndex() < r.log.Last().Index {
+			r.engine.handler.HandleMemberBehind(r.key, member.peer)
+		}
 	}
 }
 
@@ -98,6 +135,7 @@ func (r *Replica) closeIdle() {
 	}
 	hasNewMark := false
 	if r.leadership != nil {
+		r.reportMembersBehind()
 		hasNewMark = r.recordClosedTerm()
 		r.signaler.announceClose()
 	}
@@ -119,6 +157,8 @@ func (r *Replica) unloadFromMemory() {
 	engine.loaded[lastIndex] = nil
 	engine.loaded = engine.loaded[:lastIndex]
 	delete(engine.replicas, r.key)
+	engine.env.Admission.AddLoadedBytes(-LoadedReplicaBytes)
+	r.releaseSweepShare()
 	engine.catalog.UnpinState(r.key)
 	if r.election.phase != electionIdle {
 		// The waiters may load the key again, so they run after the caller has finished with it.

@@ -57,6 +57,8 @@ type Replica struct {
 	storedMark *wire.ClosedTerm
 	// loadedIndex is the replica's index in Engine.loaded.
 	loadedIndex int
+	// sweepShareEndsAt is 0 unless the replica counts in Engine.sweepLoadCount.
+	sweepShareEndsAt time.Duration
 	// exports holds the transfers that are reading the replica.
 	exports []*Export
 }

@@ -14,6 +14,11 @@ func (e *Engine) HandleSignal(from *link.Peer, key string, signal *wire.Signal) 
 	}
 	switch signal.Kind {
 	case wire.SignalKind_SIGNAL_KIND_CHECK_LEADER, wire.SignalKind_SIGNAL_KIND_WAKE, wire.SignalKind_SIGNAL_KIND_DRAINING:
+		if signal.IsBackground {
+			if _, isDeferred := e.LoadForSweep(key); isDeferred {
+				return // The sender's sweep repeats the signal in its next pass.
+			}
+		}
 		if replica := e.findRecipient(from, key, signal); replica != nil && !isForged(replica.state, from, signal.From) {
 			replica.signaler.handleDemand(replica.endpoints.findByID(signal.From), signal)
 		}

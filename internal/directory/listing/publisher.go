@@ -21,6 +21,8 @@ const (
 	publicationInterval = 20 * time.Second
 	// sendDelay lets a node's publications share frames and wake-ups.
 	sendDelay = time.Second
+	// maxUnsentCount publications take about 20 MB. The duty's backlog repeats a refused one from its checkpoint.
+	maxUnsentCount = 32 << 10
 	// requestCost and summaryCost include the CPU of the shard's replicas.
 	requestCost, summaryCost = 200 * time.Microsecond, 60 * time.Microsecond
 )
@@ -30,7 +32,8 @@ type Publisher struct {
 	Dependencies
 	engine *replication.Engine
 	// unsent is keyed by the index of a home shard.
-	unsent map[int][]publication
+	unsent      map[int][]publication
+	unsentCount int
 	// dueIndexes holds the shards that the current round has yet to send to. A round has one deferred step at a time, so
 	// on a busy node the batches grow and the cost of a summary falls.
 	dueIndexes []int
@@ -87,7 +90,12 @@ func (p *Publisher) RunOnCheckpoint(key string, state *wire.ReplicaState, done f
 }
 
 func (p *Publisher) addPublication(key string, summary *wire.Summary, done func(duty.Outcome)) {
+	if p.unsentCount >= maxUnsentCount {
+		p.Env.Clock.Schedule(0, func() { done(duty.OutcomeFailed) })
+		return
+	}
 	index := location.HomeShardIndex(key)
+	p.unsentCount++
 	p.unsent[index] = append(p.unsent[index], publication{summary, done})
 	p.timer.RunWithin(sendDelay)
 }
@@ -110,6 +118,7 @@ func (p *Publisher) deferNextBatch() {
 	count := min(len(p.unsent[index]), directory.MaxSummaryCount)
 	p.Env.Admission.Defer(admission.Background, requestCost+time.Duration(count)*summaryCost, func() {
 		batch := p.unsent[index][:count]
+		p.unsentCount -= count
 		if p.unsent[index] = p.unsent[index][count:]; len(p.unsent[index]) == 0 {
 			delete(p.unsent, index)
 		}

@@ -55,11 +55,20 @@ type ownedDocument struct {
 	saveAt time.Duration
 	// isClosing is set from PrepareClose until a task ends with no other running.
 	isClosing bool
+	reference *documentReference
+}
+
+// documentReference is all that a task's callback has of its document. A task may wait in its worker's queue for long after
+// the ownership has ended, and would otherwise keep the unloaded replica in memory.
+type documentReference struct {
+	// document is nil once it has stopped.
+	document *ownedDocument
 }
 
 func newOwnedDocument(s *Scheduler, replica *replication.Replica, split *document.Split) *ownedDocument {
 	d := &ownedDocument{scheduler: s, replica: replica, split: split, residency: replica.Configuration().Residency}
 	d.timer, d.initialChangedIndex = s.env.Clock.NewTimer(d.startDueTasks), split.ChangedIndex()
+	d.reference = &documentReference{d}
 	if replica.HasFirstEdit() {
 		d.initialChangedIndex = 0 // The edit may be applied already.
 	}
@@ -90,6 +99,7 @@ func (d *ownedDocument) discardObsoleteMark() {
 func (d *ownedDocument) isStopped() bool { return d.scheduler.owned[d.replica] != d }
 
 func (d *ownedDocument) stop() {
+	d.reference.document = nil
 	d.timer.Stop()
 	d.split.SetObserver(nil)
 	for duty := range d.duties {
@@ -162,11 +172,11 @@ func (d *ownedDocument) startDueTasks() {
 
 func (d *ownedDocument) startTask(duty wire.Duty, worker Worker) {
 	state, policy, isBackfill := &d.duties[duty], worker.GetPolicy(d.residency), d.isBackfill(duty)
-	waiters, startedAt := state.waiters, d.scheduler.env.Clock.Now()
+	waiters, startedAt, reference := state.waiters, d.scheduler.env.Clock.Now(), d.reference
 	state.phase, state.waiters = phaseRunning, nil
 	finish := func(mark *wire.DutyMark) {
-		if !d.isStopped() {
-			d.finishTask(state, mark, startedAt)
+		if owned := reference.document; owned != nil {
+			owned.finishTask(&owned.duties[duty], mark, startedAt)
 		}
 		notifyWaiters(waiters, mark)
 	}
@@ -174,7 +184,7 @@ func (d *ownedDocument) startTask(duty wire.Duty, worker Worker) {
 		finish(nil)
 		return
 	}
-	worker.Run(Task{Replica: d.replica, Split: d.split, Previous: state.mark, IsClosing: d.isClosing, IsBackfill: isBackfill}, finish)
+	worker.Run(Task{Replica: d.replica, Split: d.split, Previous: state.mark, IsClosing: d.isClosing, IsBackfill: isBackfill, reference: reference}, finish)
 }
 
 func (d *ownedDocument) finishTask(state *dutyState, mark *wire.DutyMark, startedAt time.Duration) {

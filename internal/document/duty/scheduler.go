@@ -68,6 +68,26 @@ type Task struct {
 	IsClosing bool
 	// IsBackfill is set if the task has no deadline left to meet, and so yields to all others.
 	IsBackfill bool
+	reference  *documentReference
+}
+
+// SuspendedTask is a Task that waits in a queue. It does not keep the replica in memory once that is unloaded.
+type SuspendedTask struct{ task Task }
+
+// Suspend returns the form of t that may wait for any time.
+func (t Task) Suspend() SuspendedTask {
+	t.Replica, t.Split = nil, nil
+	return SuspendedTask{t}
+}
+
+// Resume returns the task, or false if its ownership has ended.
+func (s SuspendedTask) Resume() (task Task, isOwned bool) {
+	owned := s.task.reference.document
+	if owned == nil {
+		return task, false
+	}
+	s.task.Replica, s.task.Split = owned.replica, owned.split
+	return s.task, true
 }
 
 // Scheduler runs the duties of one node's documents.

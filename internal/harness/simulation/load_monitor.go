@@ -93,7 +93,7 @@ func (r *overloadRun) watchLoad(probe *client) (finish func()) {
 // sampleNodes also stands in for a real node's measurement of its heap.
 func (r *overloadRun) sampleNodes() {
 	for _, node := range r.listNodes(func(node *world.Node) bool { return node.IsRunning() && !node.IsPaused() }) {
-		controller, heldBytes := node.Environment().Admission, countReservedBytes(node)+node.CountQueuedBytes()
+		controller, heldBytes := node.Environment().Admission, testbed.CountReservedBytes(node)+node.CountQueuedBytes()
 		controller.SetMemory(memoryBudgetBytes, heldBytes)
 		delay := controller.GetDelay(admission.Read)
 		r.report.MaxHeldBytes, r.report.MaxQueueDelay = max(r.report.MaxHeldBytes, heldBytes), max(r.report.MaxQueueDelay, delay)
@@ -135,11 +135,4 @@ func (c *cluster) countRepairs() (repairCount int) {
 		repairCount += int(getFabric(node).Statistics().Repairs)
 	}
 	return repairCount
-}
-
-func countReservedBytes(node *world.Node) (sizeBytes int) {
-	for class := range admission.ClassCount {
-		sizeBytes += node.Environment().Admission.GetReservedBytes(class)
-	}
-	return sizeBytes
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/checker"
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
 	"github.com/bivane/fabric/internal/harness/simulation/invariant"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
@@ -129,7 +130,7 @@ func (c *cluster) checkIdle() error {
 		if statistics.Sessions+statistics.Routing.PendingRequests+statistics.Migration.ActiveMoves > 0 {
 			return fmt.Errorf("node %s is not idle: %+v", node, statistics)
 		}
-		if sizeBytes := countReservedBytes(node); sizeBytes < 0 || sizeBytes > statistics.Cache.SizeBytes {
+		if sizeBytes := testbed.CountReservedBytes(node); sizeBytes < 0 || sizeBytes > statistics.Cache.SizeBytes {
 			return fmt.Errorf("node %s has reserved %d bytes, and its cache holds %d", node, sizeBytes, statistics.Cache.SizeBytes)
 		}
 	}

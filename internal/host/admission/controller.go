@@ -91,22 +91,32 @@ func New(config Config) *Controller {
 // Admit decides on a new request that will hold sizeBytes of memory. If it is admitted, the caller
 // must Release those bytes. Otherwise the sender should wait for retryAfter.
 func (c *Controller) Admit(class Class, sizeBytes int) (retryAfter time.Duration, isAdmitted bool) {
-	return c.admitRequest(class, sizeBytes, 0)
+	return c.admitRequest(class, sizeBytes, 0, (*memoryBudget).tryAdd)
 }
 
 // AdmitStarted is Admit for a request that a gateway has started. It passes the requests that PaceStart holds here, and its
 // refusal would waste its own wait. So their wait refuses it only beyond the MaxDelay at which this node's gateway refuses.
 func (c *Controller) AdmitStarted(class Class, sizeBytes int) (retryAfter time.Duration, isAdmitted bool) {
-	return c.admitRequest(class, sizeBytes, MaxDelay)
+	return c.admitRequest(class, sizeBytes, MaxDelay, (*memoryBudget).tryAdd)
 }
 
-func (c *Controller) admitRequest(class Class, sizeBytes int, ignoredStartWait time.Duration) (retryAfter time.Duration, isAdmitted bool) {
+// AdmitMoveStep is AdmitStarted for a step of a move or a repair that has begun, whose replica stays loaded until it ends.
+// It has a minimum on a full node too. class is not Control, and the caller must Release the bytes in the class Repair.
+func (c *Controller) AdmitMoveStep(class Class, sizeBytes int) (retryAfter time.Duration, isAdmitted bool) {
+	return c.admitRequest(class, sizeBytes, MaxDelay, (*memoryBudget).tryAddMoveStep)
+}
+
+func (c *Controller) admitRequest(
+	class Class, sizeBytes int, ignoredStartWait time.Duration, tryAdd func(*memoryBudget, Class, int) bool,
+) (retryAfter time.Duration, isAdmitted bool) {
 	now := c.config.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// An admitted request first waits in its own class, and its commit or confirmation then waits in Control.
 	wait := max(c.getQueueWait(class, now), c.getStartWait(class, now)-ignoredStartWait) + c.getWait(Control, now)
-	if class != Control && (wait >= MaxDelay || !c.memory.canHold(class, sizeBytes)) {
+	if class == Control {
+		c.memory.addBytes(class, sizeBytes)
+	} else if wait >= MaxDelay || !tryAdd(&c.memory, class, sizeBytes) {
 		c.refusalCounts[class]++
 		if class <= Read {
 			c.refusingUntil = now + MaxDelay
@@ -117,6 +127,5 @@ func (c *Controller) admitRequest(class Class, sizeBytes int, ignoredStartWait t
 		}
 		return retryAfter, false
 	}
-	c.memory.addBytes(class, sizeBytes)
 	return 0, true
 }

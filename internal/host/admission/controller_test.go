@@ -200,6 +200,17 @@ func TestFullNodeAdmitsOnlyEdits(t *testing.T) {
 	require.False(t, loop.IsOverloaded())
 }
 
+func TestStepsOfMovesShareOneMinimumOnAFullNode(t *testing.T) {
+	loop := newTestLoop()
+	loop.SetMemory(64<<20, 80<<20)
+	require.True(t, loop.TryReserveMoveStep(admission.Move, 512<<10))
+	_, isAdmitted := loop.AdmitMoveStep(admission.Read, 512<<10)
+	require.True(t, isAdmitted)
+	require.False(t, loop.TryReserveMoveStep(admission.Repair, 1))
+	loop.Release(admission.Repair, 1<<20)
+	require.True(t, loop.TryReserveMoveStep(admission.Repair, 1))
+}
+
 func TestStepsExcuseALongEventForALimitedTime(t *testing.T) {
 	l := newTestLoop()
 	runSteps := func(duration time.Duration) {

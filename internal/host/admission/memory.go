@@ -11,7 +11,7 @@ const overdraftPercent = 23
 
 // memoryBudget estimates the node's live memory: the bytes that are reserved now, and the rest of the
 // last measurement. Reservations stop a burst before it allocates, and the measurement covers what
-// nobody reserves, such as open documents.
+// nobody reserves, such as sessions and the catalog.
 type memoryBudget struct {
 	capacityBytes, unreservedBytes, reservedBytes int
 	classBytes                                    [ClassCount]int
@@ -33,8 +33,30 @@ func (m *memoryBudget) getOverdraftBytes() int { return m.capacityBytes / 100 * 
 // canHold lets a class that is below its minimum take one request beyond its share, so that large requests
 // do not starve. On a full node only edits have a minimum, because the other classes open documents.
 func (m *memoryBudget) canHold(class Class, sizeBytes int) bool {
-	isBelowMinimum := m.classBytes[class] < m.capacityBytes/shareCount/4
-	return sizeBytes <= m.getFreeBytes(class) || isBelowMinimum && (class <= Edit || m.getFreeBytes(Control) > 0)
+	return sizeBytes <= m.getFreeBytes(class) || m.isBelowMinimum(class) && (class <= Edit || m.getFreeBytes(Control) > 0)
+}
+
+func (m *memoryBudget) isBelowMinimum(class Class) bool {
+	return m.classBytes[class] < m.capacityBytes/shareCount/4
+}
+
+// tryAdd takes sizeBytes for class if canHold allows that.
+func (m *memoryBudget) tryAdd(class Class, sizeBytes int) bool {
+	canHold := m.canHold(class, sizeBytes)
+	if canHold {
+		m.addBytes(class, sizeBytes)
+	}
+	return canHold
+}
+
+// tryAddMoveStep is tryAdd for a step of a move or a repair, whose replica cannot leave memory before that has ended.
+// All such steps hold their bytes in the class Repair, and have its minimum even on a full node.
+func (m *memoryBudget) tryAddMoveStep(class Class, sizeBytes int) bool {
+	canHold := sizeBytes <= m.getFreeBytes(class) || m.isBelowMinimum(Repair)
+	if canHold {
+		m.addBytes(Repair, sizeBytes)
+	}
+	return canHold
 }
 
 // SetMemory records that the node may have capacityBytes of live memory, and has liveBytes now.
@@ -54,6 +76,13 @@ func (c *Controller) TryReserve(class Class, sizeBytes, headroomBytes int) bool 
 		c.memory.addBytes(class, sizeBytes)
 	}
 	return canHold
+}
+
+// TryReserveMoveStep is AdmitMoveStep that ignores the delay.
+func (c *Controller) TryReserveMoveStep(class Class, sizeBytes int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.memory.tryAddMoveStep(class, sizeBytes)
 }
 
 // GetMaxBytes returns the most that can be allocated now within the memory of the process, once the cache has given way.
@@ -83,6 +112,14 @@ func (c *Controller) Reserve(class Class, sizeBytes int) {
 
 // Release returns bytes that Admit or Reserve took for class.
 func (c *Controller) Release(class Class, sizeBytes int) { c.Reserve(class, -sizeBytes) }
+
+// AddLoadedBytes accounts for replicas that are loaded, or unloaded if sizeBytes is negative, before a measurement shows
+// them. They belong to no class, so they use up the minimum of none.
+func (c *Controller) AddLoadedBytes(sizeBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.memory.reservedBytes += sizeBytes
+}
 
 // SetCachedBytes records how many of the reserved bytes the cache holds.
 func (c *Controller) SetCachedBytes(sizeBytes int) { c.cachedBytes.Store(int64(sizeBytes)) }

@@ -89,7 +89,7 @@ func (p *requestPath) callOwner(requests ...*wire.Request) []*wire.Response {
 }
 
 func exhaustMemory(node *world.Node) (release func()) {
-	const capacityBytes = 1 << 20
+	const capacityBytes = 64 << 20
 	controller := node.Environment().Admission
 	controller.SetMemory(capacityBytes, 0)
 	controller.Reserve(admission.Edit, capacityBytes)

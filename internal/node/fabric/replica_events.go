@@ -160,6 +160,11 @@ func (w wiring) HandleUnknownSender(key string, sender *link.Peer, senderID uint
 // HandleUnrepairedLoss implements replication.Handler.
 func (w wiring) HandleUnrepairedLoss(peer *link.Peer) { w.recovery.VerifyAgain(peer) }
 
+// HandleMemberBehind implements replication.Handler.
+func (w wiring) HandleMemberBehind(key string, peer *link.Peer) {
+	w.recovery.HandleMemberBehind(key, peer)
+}
+
 // HandleQuarantinedMember implements replication.Handler.
 func (w wiring) HandleQuarantinedMember(key string, peer *link.Peer, replicaID uint64) {
 	w.recovery.HandleQuarantinedMember(key, peer, replicaID)

@@ -77,8 +77,10 @@ type memberHealth int
 const (
 	memberUnreachable memberHealth = iota
 	memberDiskStalled
-	// memberDeficient is lost, behind in a closed group, or far behind in an open one.
+	// memberDeficient is lost, or far behind in an open group.
 	memberDeficient
+	// memberBehind lacks entries of a closed group. It can vote, and the next owner sends it those.
+	memberBehind
 	// memberUnverified is on a node that may have restarted with an old or empty disk.
 	memberUnverified
 	memberHealthy
@@ -94,6 +96,8 @@ func (r *Repairer) assessMember(key string, member *wire.Member) memberHealth {
 	case r.Recovery.IsDeficient(key, member.ReplicaId), r.Engine.IsLagging(key, member.ReplicaId),
 		replica != nil && replica.IsOwner() && replica.MemberStatus(member.ReplicaId).IsLost:
 		return memberDeficient
+	case r.Recovery.IsBehind(key, member.ReplicaId):
+		return memberBehind
 	case r.Recovery.IsUnverified(peer):
 		return memberUnverified
 	default:
@@ -149,7 +153,7 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	r.addToInventory(&c.census.Inventory, key, state)
 	// A recovering replica has not compared itself with any other yet.
 	isDegraded := worst < memberHealthy || r.Engine.Catalog().IsRecovering(state) ||
-		location.CountVoters(configuration) < r.countRequiredVoters(key, configuration)
+		location.CountVoters(configuration) < r.countRequiredVoters(key, configuration) || len(r.Placer.ListSurplusEmptied(key, state.Record)) > 0
 	if isDegraded && isFirst(memberHealthy) {
 		c.census.UnderReplicatedSplits++
 	}
@@ -161,7 +165,7 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	}
 	switch hasFailedVoter := worst <= memberDeficient; {
 	case (hasFailedVoter || isBlocked) &&
-		!location.HasQuorum(configuration, func(member *wire.Member) bool { return isServing(member, memberUnverified) }):
+		!location.HasQuorum(configuration, func(member *wire.Member) bool { return isServing(member, memberBehind) }):
 		c.census.UnavailableSplits++
 		r.listUnavailable(&c.census.Inventory, key, configuration, hasFailedVoter)
 	case configuration.CreatedByRestore && !configuration.Deleted && r.IsRestoring(key, state):

@@ -40,7 +40,7 @@ func (c *closedSweep) StartPass() {
 
 func (c *closedSweep) mayNeedRepair(placement *catalog.Placement) bool {
 	r := c.repairer
-	return placement.VoterCount != r.target.count || slices.ContainsFunc(placement.Nodes, func(node *wire.Node) bool {
+	return placement.VoterCount != r.target.count || r.Placer.CountEmptied(placement.Nodes) > 1 || slices.ContainsFunc(placement.Nodes, func(node *wire.Node) bool {
 		return r.Membership.IsLost(node) || !r.Links.GetPeer(node).IsAvailable()
 	})
 }
@@ -85,13 +85,20 @@ func (c *closedSweep) hasActiveVoter(record *wire.Record) bool {
 }
 
 // planMove implements closedHandler. A replica of a later rank wakes the owner, so that the document stays with that.
-func (c *closedSweep) planMove(replica *replication.ClosedReplica) (plan migration.Plan, canLead bool) {
+func (c *closedSweep) planMove(replica *replication.ClosedReplica) (migration.Plan, closedAction) {
 	r := c.repairer
-	if _, rank := c.inspectMembers(replica.Key(), replica.ID(), replica.Record()); rank > 0 || !r.needsRepair(replica) {
-		return plan, false
+	if !r.needsRepair(replica) {
+		return migration.Plan{}, actionLoad
 	}
 	voters := r.chooseVoters(replica)
-	return r.planRepair(replica, voters), voters != nil
+	switch _, rank := c.inspectMembers(replica.Key(), replica.ID(), replica.Record()); {
+	case voters == nil && !replica.HasPendingWork():
+		return migration.Plan{}, actionSkip
+	case voters == nil || rank > 0:
+		return migration.Plan{}, actionLoad
+	default:
+		return r.planRepair(replica, voters), actionLead
+	}
 }
 
 // isDue implements closedHandler.
@@ -143,6 +150,8 @@ func (c *closedSweep) inspectMembers(key string, replicaID uint64, record *wire.
 	if r := c.repairer; r.needsResize(key, record.Configuration) {
 		// The replicas start in order of rank, as for a voter that has just been declared lost.
 		downDuration = max(downDuration, timeouts.ClosedRepair+r.Env.Clock.Now()-r.target.changedAt)
+	} else if len(r.Placer.ListSurplusEmptied(key, record)) > 0 {
+		downDuration = max(downDuration, timeouts.ClosedRepair+r.Env.Clock.Now()-r.emptiedAt)
 	}
 	return downDuration, rank
 }

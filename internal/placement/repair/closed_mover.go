@@ -17,14 +17,28 @@ const (
 	batchedMoveCost = 100 * time.Microsecond
 	// registrationTimeout is how long such a move counts while it waits only for its home shard.
 	registrationTimeout = 500 * time.Millisecond
+	// loadRetryDelay follows a load that the engine has deferred.
+	loadRetryDelay = time.Second
+)
+
+// closedAction is what a closedMover does with a group that is due.
+type closedAction int
+
+const (
+	// actionLoad finds the group an owner, which plans its move.
+	actionLoad closedAction = iota
+	// actionLead moves the group without a load.
+	actionLead
+	// actionSkip leaves the group to a later pass, because an owner could not move it either.
+	actionSkip
 )
 
 // closedHandler is the work of a closedMover.
 type closedHandler interface {
 	// isDue reports whether the group still needs an owner.
 	isDue(key string, state *wire.ReplicaState) bool
-	// planMove returns the move that replica leads without a load, or false if the group needs an owner first.
-	planMove(replica *replication.ClosedReplica) (plan migration.Plan, canLead bool)
+	// planMove returns what the group of replica needs, and the plan for actionLead.
+	planMove(replica *replication.ClosedReplica) (migration.Plan, closedAction)
 	// startMove runs after the search for an owner, which replica need not have won. It calls done once or more.
 	startMove(replica *replication.Replica, done func())
 }
@@ -58,15 +72,20 @@ func (m *closedMover) addGroup(key string, done func()) {
 	})
 }
 
-// startBatchedMove reports whether it has started the move.
+// startBatchedMove reports whether it has started the move, or found that none is possible.
 func (m *closedMover) startBatchedMove(key string, done func()) bool {
 	r := m.repairer
 	replica := r.Engine.ClaimClosed(key)
 	if replica == nil {
 		return false
 	}
-	plan, canLead := m.handler.planMove(replica)
-	if canLead && r.Migrator.MoveClosed(replica, plan, func(err error) {
+	plan, action := m.handler.planMove(replica)
+	if action == actionSkip {
+		replica.Release()
+		done()
+		return true
+	}
+	if action == actionLead && r.Migrator.MoveClosed(replica, plan, func(err error) {
 		switch {
 		case errors.Is(err, migration.ErrUnfinished):
 			m.loadGroup(key, m.isStoredAndUnqueued, done)
@@ -89,20 +108,25 @@ func (m *closedMover) startBatchedMove(key string, done func()) bool {
 func (m *closedMover) loadGroup(key string, isNeeded func(key string) bool, done func()) {
 	r := m.repairer
 	m.deferStep(m.cost, func() {
-		var replica *replication.Replica
-		if isNeeded(key) {
-			replica = r.Engine.Load(key)
+		if !isNeeded(key) {
+			done()
+			return
+		}
+		replica, isDeferred := r.Engine.LoadForSweep(key)
+		if isDeferred {
+			r.Env.Clock.AfterFunc(loadRetryDelay, func() { m.loadGroup(key, isNeeded, done) })
+			return
 		}
 		if replica == nil {
 			done()
 			return
 		}
 		replica.EnterBackground()
-		r.holdReplica(replica)
+		r.isElecting[key] = true
 		replica.AwaitOwnerForSweep(func() {
 			// The engine is in the middle of its callbacks.
 			r.Env.Clock.AfterFunc(0, func() {
-				r.releaseReplica(replica)
+				delete(r.isElecting, key)
 				m.handler.startMove(replica, runOnce(done))
 			})
 		})
@@ -127,7 +151,7 @@ func (m *closedMover) runStep() {
 // isStoredAndUnqueued reports whether the node has a replica of key that waits in no queue or batch.
 func (m *closedMover) isStoredAndUnqueued(key string) bool {
 	r := m.repairer
-	return r.Engine.Catalog().HasState(key) && !r.Engine.Catalog().IsClaimed(key) && !r.isQueued[r.Engine.Find(key)]
+	return r.Engine.Catalog().HasState(key) && !r.Engine.Catalog().IsClaimed(key) && !r.isQueued(key)
 }
 
 func (m *closedMover) isDue(key string) bool {

@@ -47,7 +47,7 @@ func (d *drainSweep) requestReplacement(key string, state *wire.ReplicaState) {
 	owner := location.FindMember(state.Record.Configuration, state.Record.OwnerId)
 	if owner.ReplicaId != state.ReplicaId && location.IsVoter(owner) && r.isReachable(owner) {
 		r.Engine.SendSignal(key, state, owner, wire.SignalKind_SIGNAL_KIND_DRAINING)
-	} else if replica := r.Engine.Load(key); replica != nil {
+	} else if replica, _ := r.Engine.LoadForSweep(key); replica != nil {
 		r.HandleOwnerChange(replica)
 		replica.AwaitOwner(func() {})
 	}

@@ -20,6 +20,9 @@ const (
 	jobKindCount
 )
 
+// maxSkippedCount bounds the jobs of one batch that find nothing left to do.
+const maxSkippedCount = 512
+
 // jobLimits paces the jobs of one kind.
 type jobLimits struct {
 	class admission.Class
@@ -53,6 +56,8 @@ type jobList struct {
 	buckets                   [][]func()
 	cursor                    int
 	waitingCount, activeCount int
+	// startedCount is the number of jobs that have taken a slot.
+	startedCount int
 	// isStarting is set while the next job waits for the scheduler.
 	isStarting bool
 }
@@ -86,6 +91,7 @@ func (q *queue) countActive(kind jobKind) int { return q.kinds[kind].activeCount
 // takeSlot counts an active job until the first call of release.
 func (q *queue) takeSlot(kind jobKind) (release func()) {
 	q.kinds[kind].activeCount++
+	q.kinds[kind].startedCount++
 	return runOnce(func() {
 		q.kinds[kind].activeCount--
 		q.startBatch(kind)
@@ -100,7 +106,9 @@ func (q *queue) startBatch(kind jobKind) {
 	}
 	jobs.isStarting = true
 	q.scheduler.Defer(limits.class, time.Duration(count)*limits.cost, func() {
-		for range count {
+		// A job without work is free, or the jobs behind many of those would lose their replicas too.
+		endCount := jobs.startedCount + count
+		for remaining := count + maxSkippedCount; remaining > 0 && jobs.startedCount < endCount && jobs.waitingCount > 0; remaining-- {
 			jobs.popJob()()
 		}
 		jobs.isStarting = false

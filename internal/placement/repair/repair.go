@@ -33,7 +33,7 @@ const (
 	maxRepairCount = 128
 	// maxActiveCount bounds the repairs that a node drives at a time, each of which takes about six round trips.
 	maxActiveCount = 512
-	// maxQueuedCount closed groups, which take about 40 MB, wait for a repair at most.
+	// maxQueuedCount bounds the waiting jobs of each kind, except those of groups with subscribers.
 	maxQueuedCount = 8192
 	// Repairs that start together share their frames and syncs in each of those round trips.
 	startBatchSize = 16
@@ -69,12 +69,15 @@ type Repairer struct {
 	Dependencies
 	reviewTimer *host.Timer
 	queue       queue
-	// isQueued has the groups whose repair waits in queue, and those for which a closedMover is finding an owner.
-	isQueued map[*replication.Replica]bool
-	// isIdleQueued has those of them that wait as a jobIdleRepair.
-	isIdleQueued map[*replication.Replica]bool
+	// queuedKinds has the keys of the loaded groups whose repair waits in queue. A job keeps no replica loaded. If its
+	// replica is unloaded first, the sweep or the comparison that finds closed groups has the repair again.
+	queuedKinds map[string]jobKind
+	// isElecting has the keys for which a closedMover is finding an owner.
+	isElecting map[string]bool
 	// isReviewing is set while reviewOwned has batches left.
 	isReviewing bool
+	// emptiedAt is when this node last heard of a node that a revival has found emptied.
+	emptiedAt time.Duration
 	// completedCount is the number of repairs that have succeeded.
 	completedCount uint64
 	closed         closedSweep
@@ -91,8 +94,8 @@ type Repairer struct {
 
 // New returns a repairer, which soon reviews every stored replica.
 func New(dependencies Dependencies) *Repairer {
-	r := &Repairer{Dependencies: dependencies, queue: queue{scheduler: dependencies.Env.Admission}, isQueued: map[*replication.Replica]bool{}}
-	r.isIdleQueued = map[*replication.Replica]bool{}
+	r := &Repairer{Dependencies: dependencies, queue: queue{scheduler: dependencies.Env.Admission}}
+	r.queuedKinds, r.isElecting = map[string]jobKind{}, map[string]bool{}
 	r.reviewTimer = r.Env.Clock.NewTimer(r.reviewOwned)
 	r.closed = closedSweep{repairer: r, mover: &closedMover{repairer: r, handler: &r.closed, class: admission.Repair, cost: closedRepairCost}}
 	r.closed.sweep = r.Engine.Catalog().NewSweep(maxClosedMoveCount, &r.closed)
@@ -116,6 +119,10 @@ func New(dependencies Dependencies) *Repairer {
 	r.copies = copyReviewer{repairer: r, timer: r.Env.Clock.AfterFunc(firstCopyReviewDelay, r.copies.reviewBatch)}
 	r.target = voterTarget{repairer: r, settings: map[string]replicaSetting{}}
 	r.target.followSettings()
+	r.Placer.FollowEmptied(func() {
+		r.emptiedAt = r.Env.Clock.Now()
+		r.HandleMembershipChange()
+	})
 	r.HandleMembershipChange()
 	r.closed.sweep.DelayFirstPass()
 	r.obsolete.sweep.DelayFirstPass()
@@ -158,6 +165,7 @@ func (r *Repairer) HandleTopologyChange() {
 
 // HandleUnload makes sure that a group whose owner left work undone gets an owner again, and that a displaced one returns.
 func (r *Repairer) HandleUnload(key string, state *wire.ReplicaState) {
+	delete(r.queuedKinds, key)
 	r.returns.handleUnload(key, state)
 	if catalog.HasPendingWork(state) {
 		r.closed.sweep.RequestPass(sweepRetryDelay)
@@ -186,7 +194,7 @@ func (r *Repairer) reviewReplicas(replicas []*replication.Replica) {
 // HandleOwnerChange queues the repair of an owned group that needs one.
 func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 	switch {
-	case !replica.IsOwner() || r.Migrator.IsRepairing(replica) || r.isQueued[replica]:
+	case !replica.IsOwner() || r.Migrator.IsRepairing(replica) || r.isQueued(replica.Key()):
 	case !r.needsRepair(replica):
 		if configuration := replica.Configuration(); r.differsFromTarget(replica.Key(), configuration) && !location.IsMoving(configuration) {
 			// The sweep repeats until enough failure domains can take the voters.
@@ -195,51 +203,40 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 	case !r.Migrator.CanMove(replica) && !r.shouldPreemptMove(replica):
 		// A move that is refused or obsolete ends without a change of the group.
 		r.reviewTimer.RunWithin(reviewInterval)
-	case r.queue.countWaiting(jobIdleRepair) >= maxQueuedCount && !replica.IsOpen():
-		// A queued group stays in memory, and other nodes can wake closed ones faster than this one repairs them.
-		r.closed.sweep.RequestPass(sweepRetryDelay)
+	case replica.IsPinned():
+		r.queueRepair(replica.Key(), jobRepair)
+	case r.queue.countWaiting(jobIdleRepair) < maxQueuedCount:
+		r.queueRepair(replica.Key(), jobIdleRepair)
 	default:
-		kind := jobIdleRepair
-		if replica.IsPinned() {
-			kind = jobRepair
-		}
-		r.holdReplica(replica)
-		r.queueRepair(replica, kind)
+		r.reviewTimer.RunWithin(reviewInterval)
 	}
 }
 
 // HandleEdits promotes the queued background repair of an owned document, which may be unable to commit until it is repaired.
 func (r *Repairer) HandleEdits(replica *replication.Replica) {
-	if r.isIdleQueued[replica] {
-		delete(r.isIdleQueued, replica)
-		r.queueRepair(replica, jobRepair)
+	if kind, isQueued := r.queuedKinds[replica.Key()]; isQueued && kind == jobIdleRepair && r.queue.countWaiting(jobRepair) < maxQueuedCount {
+		r.queueRepair(replica.Key(), jobRepair)
 	}
 }
 
-// queueRepair queues a job of kind for a held replica. A jobIdleRepair does nothing once HandleEdits has promoted it.
-func (r *Repairer) queueRepair(replica *replication.Replica, kind jobKind) {
-	if kind == jobIdleRepair {
-		r.isIdleQueued[replica] = true
-	}
-	r.queue.pushJob(kind, replica.Key(), func() {
-		if kind == jobIdleRepair && !r.isIdleQueued[replica] {
+// queueRepair queues a job of kind, which replaces any earlier one for key.
+func (r *Repairer) queueRepair(key string, kind jobKind) {
+	r.queuedKinds[key] = kind
+	r.queue.pushJob(kind, key, func() {
+		if queuedKind, isQueued := r.queuedKinds[key]; !isQueued || queuedKind != kind {
 			return
 		}
-		delete(r.isIdleQueued, replica)
-		r.releaseReplica(replica)
-		r.startRepair(replica, r.queue.takeSlot(kind))
+		delete(r.queuedKinds, key)
+		if replica := r.Engine.Find(key); replica != nil {
+			r.startRepair(replica, r.queue.takeSlot(kind))
+		}
 	})
 }
 
-// holdReplica keeps replica loaded, and out of the queue, until releaseReplica.
-func (r *Repairer) holdReplica(replica *replication.Replica) {
-	r.isQueued[replica] = true
-	replica.Pin()
-}
-
-func (r *Repairer) releaseReplica(replica *replication.Replica) {
-	delete(r.isQueued, replica)
-	replica.Unpin()
+// isQueued reports whether the repair of key waits in the queue, or for an owner.
+func (r *Repairer) isQueued(key string) bool {
+	_, isQueued := r.queuedKinds[key]
+	return isQueued || r.isElecting[key]
 }
 
 // shouldPreemptMove reports whether a slow move delays a possible replacement of a failed voter.

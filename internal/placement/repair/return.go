@@ -11,8 +11,12 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
-// returnCost is the CPU time that a return costs the owner that hands the document over.
-const returnCost = 250 * time.Microsecond
+const (
+	// returnCost is the CPU time that a return costs the owner that hands the document over.
+	returnCost = 250 * time.Microsecond
+	// emptiedRetryDelay separates the checks of a document whose home has several nodes that a revival has found emptied.
+	emptiedRetryDelay = 10 * time.Minute
+)
 
 // returnSweep moves closed documents back to their home sites. Without it, every outage would push them
 // further toward the central sites. The last owner decides, because a home site may return without its disks.
@@ -64,10 +68,13 @@ func (s *returnSweep) isDue(key string, state *wire.ReplicaState) bool {
 }
 
 // planMove implements closedHandler.
-func (s *returnSweep) planMove(replica *replication.ClosedReplica) (plan migration.Plan, canLead bool) {
+func (s *returnSweep) planMove(replica *replication.ClosedReplica) (migration.Plan, closedAction) {
 	r := s.repairer
 	voters := s.prepareReturn(replica.Key(), replica.ID(), replica.Record())
-	return migration.Plan{Voters: voters, Configure: r.recordDisplacement(replica)}, voters != nil && !r.needsRepair(replica)
+	if voters == nil || r.needsRepair(replica) {
+		return migration.Plan{}, actionLoad
+	}
+	return migration.Plan{Voters: voters, Configure: r.recordDisplacement(replica)}, actionLead
 }
 
 // startMove implements closedHandler.
@@ -118,5 +125,10 @@ func (s *returnSweep) prepareReturn(key string, replicaID uint64, record *wire.R
 			voters = append(voters, member.Node)
 		}
 	}
-	return voters[:len(configuration.Members)]
+	if voters = voters[:len(configuration.Members)]; r.Placer.CountEmptied(voters) > 1 {
+		// A repair would undo the return.
+		s.sweep.RequestPass(emptiedRetryDelay)
+		return nil
+	}
+	return voters
 }

@@ -16,7 +16,8 @@ func (r *Repairer) needsRepair(replica replication.View) bool {
 }
 
 func (r *Repairer) needsReplacement(replica replication.View, member *wire.Member) bool {
-	return r.isRetiring(replica, member) || r.hasFailed(replica, member)
+	return r.isRetiring(replica, member) || r.hasFailed(replica, member) ||
+		slices.Contains(r.Placer.ListSurplusEmptied(replica.Key(), replica.Record()), member)
 }
 
 // hasFailed also schedules the next review while member is down.

@@ -81,6 +81,11 @@ func ClassifyRequest(request *wire.Request) admission.Class {
 	}
 }
 
+// isPublication reports whether request has records for a home shard, whose owners stay loaded until that has committed them.
+func isPublication(request *wire.Request) bool {
+	return len(request.GetShardCommand().GetUpdates()) > 0
+}
+
 // HandleRequest queues a peer's request in its class, or refuses it with a retry hint. The frame that
 // carries it has the priority of a commit, which the request must not inherit.
 func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
@@ -109,7 +114,11 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 	class, tenant := ClassifyRequest(request), admission.Tenant(request.Tenant)
 	retryAfter, isAdmitted := r.env.Admission.CheckShare(tenant, class)
 	if arrived.isThrottled = !isAdmitted; isAdmitted {
-		retryAfter, isAdmitted = r.env.Admission.AdmitStarted(class, sizeBytes+requestOverheadBytes)
+		admit := r.env.Admission.AdmitStarted
+		if isPublication(request) {
+			admit = r.env.Admission.AdmitMoveStep
+		}
+		retryAfter, isAdmitted = admit(class, sizeBytes+requestOverheadBytes)
 	}
 	if !isAdmitted {
 		arrived.isThrottled = arrived.isThrottled || isShardLoad(message.Key, request)
@@ -194,7 +203,11 @@ func (a *arrival) replyToSender(response *wire.Response) {
 
 func (a *arrival) releaseBytes() {
 	if a.admittedBytes > 0 {
-		a.router.env.Admission.Release(ClassifyRequest(a.request), a.admittedBytes)
+		class := ClassifyRequest(a.request)
+		if isPublication(a.request) {
+			class = admission.Repair
+		}
+		a.router.env.Admission.Release(class, a.admittedBytes)
 		a.admittedBytes = 0
 		delete(a.router.admitted, a)
 	}
