@@ -9,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // Yjs applies the deletions of an update at once, and keeps its insertions pending until it has their dependencies.
@@ -61,7 +62,9 @@ type largeContent struct {
 	// data is nil until it is allocated, and scan until data has totalBytes.
 	data       []byte
 	totalBytes int
-	scan       *yjs.FootprintScan
+	// reservedBytes is what data holds of the node's memory budget. It is 0 until the budget has room.
+	reservedBytes int
+	scan          *yjs.FootprintScan
 }
 
 // getIndex requires a finalized cluster version, because the index proposes checkpoints and releases.
@@ -100,6 +103,7 @@ func (p *pipeline) stopIndex() {
 	x.timer.Stop()
 	if x.large != nil {
 		x.large.scan.Stop()
+		x.dropLargeContent()
 	}
 	x.redirectWaiting()
 }
@@ -251,9 +255,7 @@ func (x *yjsIndex) addEdits(edits []*wire.Edit, fragment *wire.Fragment) {
 func (x *yjsIndex) addContent(seq, snapshotIndex uint64, data []byte, fragment *wire.Fragment) {
 	switch {
 	case fragment != nil:
-		large := &largeContent{seq: seq, snapshotIndex: snapshotIndex, totalBytes: int(fragment.TotalBytes)}
-		x.large = large
-		x.split.env.Allocate(large.totalBytes, func(buffer []byte) { large.data = buffer })
+		x.large = &largeContent{seq: seq, snapshotIndex: snapshotIndex, totalBytes: int(fragment.TotalBytes)}
 	case len(data) > partBytes:
 		x.large = &largeContent{seq: seq, snapshotIndex: snapshotIndex, data: data, scan: yjs.NewFootprintScan(data)}
 	default:
@@ -267,15 +269,20 @@ func (x *yjsIndex) readLargeContent() {
 	if large.scan != nil {
 		if large.scan.Advance() {
 			footprint, _ := large.scan.Finish() // What is no Yjs update has no elements.
-			x.large = nil
+			x.dropLargeContent()
 			x.addFootprint(large.seq, large.snapshotIndex, footprint, len(large.data))
 		}
 		return
 	}
+	// Edits wait for the index, so it has their minimum: a full node reads one large content at a time.
+	if env := x.split.env; large.reservedBytes == 0 && env.Admission.TryReserve(admission.Edit, large.totalBytes, 0) {
+		large.reservedBytes = large.totalBytes
+		env.Allocate(large.totalBytes, func(buffer []byte) { large.data = buffer })
+	}
 	for endOffset := min(len(large.data)+indexStepBytes, large.totalBytes); large.data != nil && len(large.data) < endOffset; {
 		part := large.readPart(&x.split.content)
 		if part == nil {
-			x.large = nil
+			x.dropLargeContent()
 			return
 		}
 		large.data = append(large.data, part...)
@@ -283,6 +290,11 @@ func (x *yjsIndex) readLargeContent() {
 	if len(large.data) == large.totalBytes {
 		large.scan = yjs.NewFootprintScan(large.data)
 	}
+}
+
+func (x *yjsIndex) dropLargeContent() {
+	x.split.env.Admission.Release(admission.Edit, x.large.reservedBytes)
+	x.large = nil
 }
 
 // readPart returns the part after data, or nil if a snapshot has replaced the content.

@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -102,6 +103,22 @@ func TestIndexFollowsASnapshotThatReplacesWhatItIsReading(t *testing.T) {
 	f.requireSnapshot(yjstest.Encode(1, 1, 1, 0, byte(0x01), 1, "text", length, 0))
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_REDIRECT, first.Error.GetCode())
 	require.Nil(t, f.Append(request).Error)
+}
+
+func TestIndexReservesTheLargeContentThatItCopies(t *testing.T) {
+	const length = 3 << 20
+	f := newUnfinalizedFixture(t)
+	f.requireAppend(codeOK, encodeInsertion(1, 0, strings.Repeat("x", length)))
+	f.Env.ClusterVersion.Finalize()
+	allocate, allocationCount := f.Env.Allocate, 0
+	f.Env.Allocate = func(capacityBytes int, done func([]byte)) {
+		allocationCount++
+		require.Equal(t, capacityBytes, f.Env.Admission.GetReservedBytes(admission.Edit))
+		allocate(capacityBytes, done)
+	}
+	f.requireAppend(codeOK, encodeReplacement(1, length, "z"))
+	require.Equal(t, 1, allocationCount)
+	require.Zero(t, f.Env.Admission.GetReservedBytes(admission.Edit))
 }
 
 func TestElementsThatOnlyASnapshotHasAreABase(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // Group is the owner of one document, and everything that the document's next owner would inherit.
@@ -27,6 +28,7 @@ type Group struct {
 func NewGroup() *Group {
 	g := &Group{Env: &host.Environment{Self: &wire.Node{Site: "site"}, Clock: host.NewClock(time.Time{})}, values: memoryValues{}}
 	g.Env.Logger = slog.New(slog.DiscardHandler)
+	g.Env.Admission = admission.New(admission.Config{Clock: g.Env.Clock, Now: g.Env.Clock.Now, Wake: func() {}})
 	g.Env.Allocate = func(capacityBytes int, done func([]byte)) {
 		g.Env.Clock.Schedule(0, func() { done(make([]byte, 0, capacityBytes)) })
 	}
