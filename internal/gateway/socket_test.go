@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -178,8 +179,11 @@ func TestOneTurnIsOneWriteAndBlockedLoopWithholdsPongs(t *testing.T) {
 	s.sendMessages(`ping {nonce: 2}`, openEditor, formatAppend(1, 10))
 	require.Eventually(t, func() bool { return f.service.ReadAll("notes").GetSeq() == 1 }, testTimeout, time.Millisecond)
 	turn.End()
-	require.NotNil(t, s.readMessage().GetPong())
-	require.Len(t, s.unread, 5, "Busy, Opened, the route token, the result and the page share its frame")
+	// The reader may notice the stall at the end of the first frame, and Busy then precedes the Pong.
+	first := s.readMessage()
+	frame := append([]*protocol.ServerMessage{first}, s.unread...)
+	require.True(t, slices.ContainsFunc(frame, func(message *protocol.ServerMessage) bool { return message.GetPong().GetNonce() == 2 }))
+	require.Len(t, frame, 6, "Busy, Opened, the route token, the result and the page share the frame of the Pong")
 }
 
 func TestClientThatUsesTheShortKeepaliveGetsHeartbeats(t *testing.T) {
