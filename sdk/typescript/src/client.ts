@@ -24,7 +24,7 @@ import { SnapshotRequest } from "./snapshot-request.ts";
 import { StoredEdits } from "./stored-edits.ts";
 import { validateSubject } from "./subject.ts";
 import { getPageEnd } from "./subscription.ts";
-import { fetchToken, type TokenSource } from "./token.ts";
+import { fetchToken, RevocationPolicy, type TokenSource } from "./token.ts";
 import * as validation from "./validation.ts";
 import { decodeYDoc, recordUpdates } from "./ydoc.ts";
 import { FollowingWebSocket } from "./yjs-websocket.ts";
@@ -509,10 +509,13 @@ export class Client extends Emitter<ClientEvents> {
     send: SendAttempt<T>,
   ): Promise<T> {
     const { connector } = this.context;
-    const attempt = async (signal: AbortSignal) => {
+    const { closeSignal } = connector;
+    const getToken = () => {
       connector.throwIfClosed();
       connector.expediteReconnect();
-      const token = await raceAbort(this.context.fetchToken(documentId), connector.closeSignal);
+      return raceAbort(this.context.fetchToken(documentId), closeSignal);
+    };
+    const sendAttempt = async (token: string, signal: AbortSignal) => {
       const connection = await connector.waitConnected(signal);
       return send(connection, token, signal).catch((error: BivaneError) => {
         // The next attempt uses another connection, so this node's retryAfterMs does not apply.
@@ -520,8 +523,11 @@ export class Client extends Emitter<ClientEvents> {
         throw hasLeftNode ? createRetryableError(error.code, error.message) : error;
       });
     };
+    const policy = new RevocationPolicy();
+    const attempt = (signal: AbortSignal) =>
+      policy.sendWithToken(getToken, (token) => sendAttempt(token, signal), signal, closeSignal);
     const isTransferring = () => connector.connection?.isTransferring ?? false;
-    return retryRequest(options, attempt, isTransferring, connector.closeSignal);
+    return retryRequest(options, attempt, isTransferring, closeSignal);
   }
 }
 

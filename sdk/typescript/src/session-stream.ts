@@ -5,7 +5,7 @@ import type { Connector } from "./connector.ts";
 import { decodeError, hasErrorCode, isTransientError, type BivaneError } from "./errors.ts";
 import type { Expectation } from "./liveness.ts";
 import type * as protocol from "./protocol.ts";
-import { disputeExpiry, UNUSABLE_TOKEN_CODES } from "./token.ts";
+import { disputeExpiry, RevocationPolicy, UNUSABLE_TOKEN_CODES } from "./token.ts";
 
 /** The session that a SessionStream carries. */
 export interface SessionStreamListener {
@@ -38,6 +38,7 @@ export class SessionStream {
   private token?: string;
   /** A node has accepted `token`, so a refusal may mean that its key was rotated since. */
   private wasTokenAccepted = false;
+  private revocationPolicy = new RevocationPolicy();
   private routeToken: Uint8Array = new Uint8Array();
 
   constructor(
@@ -101,7 +102,9 @@ export class SessionStream {
         connection = await this.connector.waitConnected(signal, false);
         signal.throwIfAborted();
         await raceAbort(this.runStream(connection, this.token), signal);
-      } catch (error) {
+      } catch (cause) {
+        const newToken = this.wasTokenAccepted ? undefined : this.token;
+        const error = newToken ? this.revocationPolicy.convertError(newToken, cause) : cause;
         const isTokenRefused = hasErrorCode(error, "token_expired", ...UNUSABLE_TOKEN_CODES);
         const isTokenStale = isTokenRefused && this.wasTokenAccepted;
         if (connection && this.token && !isTokenStale) disputeExpiry(connection, this.token, error);
@@ -165,6 +168,7 @@ export class SessionStream {
   private handleMessage(message: protocol.ServerMessage): void {
     if (message.opened) {
       this.wasTokenAccepted = true;
+      this.revocationPolicy = new RevocationPolicy();
       this.backoff.reset();
     }
     if (message.routeToken) this.routeToken = message.routeToken.slice();

@@ -1,12 +1,16 @@
 import { base64Decode } from "@bufbuild/protobuf/wire";
-import { raceAbort } from "./async.ts";
+import { raceAbort, sleep } from "./async.ts";
+import { Backoff } from "./backoff.ts";
 import type { Connection } from "./connection.ts";
 import { BivaneError, createRetryableError, hasErrorCode } from "./errors.ts";
 import { validateToken } from "./validation.ts";
 
 const TOKEN_TIMEOUT_MS = 10_000;
 
-/** These refusals of a token are final, unless a node has accepted the same token before. */
+/** This exceeds the resolution of "iat", so the next token is issued later than a refused one. */
+const REVOCATION_DELAY_MS = 1100;
+
+/** A node answers these to an Open that it has not run. They say nothing of the next token if a node has accepted this one before. */
 export const UNUSABLE_TOKEN_CODES = ["token_invalid", "token_revoked"];
 
 /**
@@ -31,6 +35,41 @@ export async function fetchToken(
   } catch (error) {
     if (error instanceof BivaneError) throw error;
     throw createRetryableError("token_unavailable", `getToken failed: ${String(error)}`, error);
+  }
+}
+
+/**
+ * Decides when "token_revoked" ends a session or a request. A token may have been fetched before the revocation or in
+ * its second, or be dated back by its issuer. So a refusal is final only if "iat" has not advanced since the last one.
+ */
+export class RevocationPolicy {
+  private refusedIssueTime = -Infinity;
+
+  /** Returns `error`, or a retryable copy if it refuses `token` and a later token may be valid. */
+  convertError<T>(token: string, error: T): T | BivaneError {
+    if (!hasErrorCode(error, "token_revoked")) return error;
+    const issueTime = Number(readClaims(token).iat) || 0;
+    if (issueTime <= this.refusedIssueTime) return error;
+    this.refusedIssueTime = issueTime;
+    const details = { ...error, retryable: true, retryAfterMs: REVOCATION_DELAY_MS };
+    return new BivaneError(error.code, error.message, details);
+  }
+
+  /** Calls `send` with one token after another, until it succeeds or fails with another error than such a refusal. */
+  async sendWithToken<T>(
+    getToken: () => Promise<string>,
+    send: (token: string) => Promise<T>,
+    ...signals: AbortSignal[]
+  ): Promise<T> {
+    for (const backoff = new Backoff(); ;) {
+      const token = await getToken();
+      try {
+        return await send(token);
+      } catch (error) {
+        if (this.convertError(token, error) === error) throw error;
+        await sleep(backoff.takeDelayMs(REVOCATION_DELAY_MS), ...signals);
+      }
+    }
   }
 }
 

@@ -43,15 +43,9 @@ test("a revoked session ends with the refusal of the application", async () => {
   await expect(session.append(edit)).rejects.toMatchObject({ code: "permission_denied" });
 });
 
-// A token that is issued before the revocation's answer can be refused, which the known issues list.
-test("a revoked session continues with a token that is issued after the revocation", async () => {
-  let revocation = Promise.resolve();
-  const session = connect("cai", async () => {
-    await revocation;
-    return issueToken("cai", "write");
-  }).open("team/cai");
+test("a revoked session continues if the application still issues tokens", async () => {
+  const session = connect("cai", () => issueToken("cai", "write")).open("team/cai");
   await session.append(edit);
-  revocation = revoke("cai");
-  await revocation;
+  await revoke("cai");
   expect(await session.append(edit)).toMatchObject({ seq: 2 });
 });
