@@ -14,7 +14,7 @@ A poll without a change returned the failed shard's error, and so no cursor. The
 
 ## Fix
 
-A poll fails only if it has no change, no shard with a further page, and no new revival.
+A poll fails only if it has no change, no shard with a further page, and no position that a revival has reset.
 
 ## Test
 

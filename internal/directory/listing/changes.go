@@ -80,7 +80,7 @@ func (p *poll) concludePoll(hasAllAnswers bool) {
 	next, result := p.cursor, &wire.SummaryPage{}
 	next.applyRevivals(&historyIDs)
 	// An error would discard the new cursor, so a poll fails only if the next one would lose nothing by that.
-	hasProgress := next.digests != p.cursor.digests
+	hasProgress := next.positions != p.cursor.positions
 	// A consumer that lags must not starve the last shards.
 	first := p.Env.Random.IntN(len(p.ShardIndexes))
 	for offset := range p.ShardIndexes {
