@@ -2,6 +2,7 @@ package document
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
@@ -18,6 +19,9 @@ import (
 // maxParkedEntryCount bounds the footprints of a document's parked updates, and so the time that a check of them takes.
 const maxParkedEntryCount = 1 << 16
 
+// A check of the parked updates pauses for selectionPause once it has visited maxSelectionVisitCount runs, which takes milliseconds.
+const maxSelectionVisitCount, selectionPause = 1 << 14, 20 * time.Millisecond
+
 // parkedUpdates is the owner's view of the parked updates, at the end of its pipeline.
 type parkedUpdates struct {
 	index *yjsIndex
@@ -26,6 +30,9 @@ type parkedUpdates struct {
 	footprints []*yjs.Footprint
 	// awaited is nil if a check is due. Otherwise no update can be released before an element of one of these clients, or a snapshot, arrives.
 	awaited yjs.ClientSet
+	// selection is the check in progress, or nil. isSelectionStale is set if the frontier or the updates have grown since its start.
+	selection        *yjs.Selection
+	isSelectionStale bool
 }
 
 func (u *parkedUpdates) load(index *yjsIndex) {
@@ -132,6 +139,7 @@ func (p *pipeline) parkAppend(arrival arrivedAppend) (isParked bool, failure *wi
 	p.addFlags(command, getAddedFlags(request.Flags, p.state.Flags, p.state.Seq == 0))
 	p.addParkedUpdate(command, update)
 	u.updates, u.footprints, u.awaited = append(u.updates, update), append(u.footprints, footprint), nil
+	u.isSelectionStale = true
 	u.releaseComplete()
 	return true, nil
 }
@@ -154,10 +162,24 @@ func (u *parkedUpdates) checkLimits(update *wire.ParkedUpdate, footprint *yjs.Fo
 }
 
 // releaseComplete requires a current index. An update that does not fit the document waits for the next snapshot.
+// If a check is still due afterwards, the index's timer continues it.
 func (u *parkedUpdates) releaseComplete() {
-	for u.isCheckDue() {
-		var indexes []int
-		indexes, u.awaited = u.index.frontier.SelectComplete(u.footprints)
+	for visitCount := 0; u.isCheckDue(); {
+		if visitCount > maxSelectionVisitCount {
+			u.index.timer.RunWithin(selectionPause)
+			return
+		}
+		if u.selection == nil {
+			u.selection, u.isSelectionStale = u.index.frontier.StartSelection(u.footprints), false
+		}
+		selection := u.selection
+		if visitCount += selection.Advance(); !selection.IsDone() {
+			continue
+		}
+		indexes := selection.Indexes
+		if u.selection = nil; len(indexes) == 0 && !u.isSelectionStale {
+			u.awaited = selection.Awaited
+		}
 		contentBytes := getContentBytes(u.index.split.pipeline.state)
 		for _, index := range indexes {
 			contentBytes += uint64(len(u.updates[index].Data))

@@ -1,8 +1,10 @@
 package document_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -139,4 +141,30 @@ func TestMalformedParkingIsRefused(t *testing.T) {
 	request.Parking.RequiredStateVector, request.FirstClientSeq = nil, 2
 	require.Equal(t, wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, f.Append(request).Error.GetCode())
 	require.Empty(t, f.ListEntries())
+}
+
+func TestCostlyCheckOfParkedUpdatesTakesSeveralTurns(t *testing.T) {
+	const parkedCount, chainEnd = 20, 10_000
+	f := newFixture(t)
+	var chain [][]byte
+	for client := 100; client < chainEnd; client++ {
+		chain = append(chain, encodeInsertionAfter(client, 0, "x", client+1, 0))
+	}
+	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"), yjs.MergeValidUpdates(append(chain, encodeInsertionAfter(chainEnd, 0, "x", 1, 2))))
+	for index := range parkedCount {
+		f.requireParked(fmt.Sprint("user", index), encodeInsertionAfter(2+index, 0, "y", 100, 0))
+	}
+	// Each parked update waits for the whole chain, and that for the third character of client 1.
+	f.Split.Append(f.newAppend(encodeInsertion(1, 1, "b")), func(*wire.Response) {})
+	f.Split.ReleaseParked()
+	startedAt := f.Env.Clock.Now()
+	f.RunUntilIdle()
+	require.GreaterOrEqual(t, f.Env.Clock.Now()-startedAt, 100*time.Millisecond, "the check has not paused")
+	require.Len(t, f.ListParked(), parkedCount)
+
+	// The dependency arrives during a check, which has passed the first updates.
+	f.Split.Append(service.NewParkingAppend("late", encodeInsertionAfter(61, 0, "y", 100, 0), nil), func(*wire.Response) {})
+	f.Split.Append(f.newAppend(encodeInsertion(1, 2, "c")), func(*wire.Response) {})
+	f.RunUntilIdle()
+	require.Empty(t, f.ListParked())
 }

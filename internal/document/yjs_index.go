@@ -199,8 +199,9 @@ func (x *yjsIndex) settle() {
 		return
 	}
 	x.timer.Stop()
-	x.parking.releaseComplete()
-	x.redirectWaiting()
+	if x.parking.releaseComplete(); !x.parking.isCheckDue() {
+		x.redirectWaiting()
+	}
 }
 
 // redirectWhenSettled has the router send a request again. It cannot simply continue, because its checks of
@@ -315,6 +316,7 @@ func (x *yjsIndex) addFootprint(seq, snapshotIndex uint64, footprint *yjs.Footpr
 	x.unsavedBytes += sizeBytes + editOverheadBytes
 	if footprint != nil {
 		x.frontier.Add(footprint)
+		x.parking.isSelectionStale = true
 	} else if sizeBytes > 0 {
 		x.hasOtherData = true
 	}

@@ -18,6 +18,7 @@ edits before the index started were not counted. Adding runs to a list, and sear
 - Each blocked client waits in a heap under the one client that it needs, so an edit visits only the clients that it releases.
 - A check searches only for elements that are not pending yet. If it passes, the edit applies all that it visited.
 - A client's pending runs are two sorted lists, of which only the short one takes single insertions.
+- Each of up to 256 parked updates may search a whole chain of pending clients, so their check pauses after 16,384 runs (`TestCostlyCheckOfParkedUpdatesTakesSeveralTurns`).
 - The limit counts the runs that the edit adds, and an edit with more than 128 entries starts the index.
 
 The checkpoint's format is unchanged, and the index of a stored document has no limit.
@@ -29,7 +30,7 @@ random ones 4.1 and 8.4, keystrokes 0.5 and 0.4. An edit that only inserts and w
 
 ## What remains
 
-By reading: one edit is still indexed in one turn, in time that is linear in its Yjs clients. A refused edit, and each of up to 256 parked updates, may search a whole chain of pending clients.
+By reading: one edit is still indexed in one turn, in time that is linear in its Yjs clients. A refused edit may search a whole chain of pending clients.
 
 ## Test
 

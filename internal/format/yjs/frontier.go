@@ -2,7 +2,6 @@ package yjs
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -94,33 +93,6 @@ func (f *Frontier) HasDependencies(update *Footprint) bool {
 	return f.startTrial(update).isComplete(update)
 }
 
-// SelectComplete returns the indexes of the updates that each have their dependencies, or else of all that complete
-// each other. If there are none, that cannot change before the frontier gets an element of a client in awaited.
-func (f *Frontier) SelectComplete(updates []*Footprint) (indexes []int, awaited ClientSet) {
-	var candidates []int
-	for index, update := range updates {
-		if candidates = append(candidates, index); f.HasDependencies(update) {
-			indexes = append(indexes, index)
-		}
-	}
-	if len(indexes) > 0 {
-		return indexes, nil
-	}
-	for awaited = (ClientSet{}); len(candidates) > 0; {
-		t, previousCount := f.startTrial(), len(candidates)
-		for _, index := range candidates {
-			t.addUpdate(updates[index])
-		}
-		candidates = slices.DeleteFunc(candidates, func(index int) bool { return !t.isComplete(updates[index]) })
-		if len(candidates) == previousCount {
-			return candidates, nil
-		}
-		maps.DeleteFunc(t.isWaiting, func(_ uint64, isWaiting bool) bool { return !isWaiting })
-		maps.Copy(awaited, t.isWaiting)
-	}
-	return nil, awaited
-}
-
 // trial finds what Yjs would apply if a frontier had further updates, and does not change the frontier.
 type trial struct {
 	frontier *Frontier
@@ -128,6 +100,8 @@ type trial struct {
 	// clocks has the entries that exceed those of the frontier.
 	clocks    StateVector
 	isWaiting ClientSet
+	// visitCount has the entries of the updates, and the runs that were looked up.
+	visitCount int
 }
 
 func (f *Frontier) startTrial(updates ...*Footprint) *trial {
@@ -139,6 +113,7 @@ func (f *Frontier) startTrial(updates ...*Footprint) *trial {
 }
 
 func (t *trial) addUpdate(update *Footprint) {
+	t.visitCount += update.CountEntries()
 	for _, insertion := range update.insertions {
 		t.added[insertion.client] = t.added[insertion.client].addRuns(insertion.runs)
 	}
@@ -151,6 +126,7 @@ func (t *trial) getClock(client uint64) uint64 {
 func (t *trial) setClock(client, clock uint64) { t.clocks[client] = clock }
 
 func (t *trial) findRun(id itemID) (_ run, found bool) {
+	t.visitCount++
 	return t.frontier.pending[id.client].findRun(id.clock, t.added[id.client])
 }
 
