@@ -16,7 +16,15 @@ type proxyNetwork struct{ *node }
 
 func (p proxyNetwork) SatisfiesResidency(label string) bool { return p.env.SatisfiesResidency(label) }
 
-func (p proxyNetwork) HasForeignDocument() bool { return p.fabric.HasForeignDocument() }
+func (p proxyNetwork) HasForeignLabel() bool { return p.fabric.HasForeignLabel() }
+
+func (p proxyNetwork) FindConfiguration(ctx context.Context, documentID string) (*wire.Configuration, error) {
+	return eventloop.Get(ctx, p.loop, func() *wire.Configuration { return p.fabric.FindConfiguration(documentID) })
+}
+
+func (p proxyNetwork) ReadConfiguration(ctx context.Context, documentID string) (*wire.Configuration, error) {
+	return eventloop.Call(ctx, p.loop, func(done func(*wire.Configuration)) { p.fabric.ReadConfiguration(documentID, done) })
+}
 
 func (p proxyNetwork) ListNodes(ctx context.Context, label, documentID string) ([]*wire.Node, error) {
 	return eventloop.Get(ctx, p.loop, func() []*wire.Node { return p.fabric.ListRoomHosts(label, documentID) })

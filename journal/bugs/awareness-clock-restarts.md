@@ -1,26 +1,12 @@
-# A second provider of a Y.Doc had no visible cursor
+# Peers ignored the cursor of a new provider for the same Y.Doc (partly open)
 
-## Who found it
+**Found by** an independent test.
 
-A model acting as an independent tester.
+**Cause.** The new provider's awareness has the same client ID and starts at clock 0. Peers keep the old clock for ever. A room raises the clock from its tombstone, but it ends with its last member.
 
-## How it showed
+**Fix.** The node keeps the last clock of 16,384 clients that have left, by document and subject.
 
-An application destroyed a provider and created another for the same `Y.Doc`. Its cursor was still invisible after 40 s.
+**Open.** A node that has never had the client, and whose room opens after it has left, knows no clock. The cursor returns once the new clock has passed the old one.
+A clock from the time of day was rejected, because a moving pointer outruns any rate that fits the 32 bits of Yrs. A peer's room could raise the clock in what it delivers, but would then also revive a late echo of a client that has left.
 
-## Cause
-
-The new `Awareness` has the same ID and starts at clock 0. A `y-websocket` peer remembers the last clock of a removed state, and
-ignores every state up to it.
-
-## Fix
-
-The provider remembers the last `Awareness` of each `Y.Doc`, and continues its clock.
-
-## Cost
-
-None is known. Nothing was measured.
-
-## Test
-
-"y-websocket shows the awareness of a second provider of one Y.Doc" in `sdk/typescript/test/yjs-lifecycle.test.ts`.
+**Tests.** `TestNewProviderOfADocumentContinuesItsAwarenessClock`. `TestNewProviderAtAnotherNodeContinuesItsAwarenessClock` is expected to fail.

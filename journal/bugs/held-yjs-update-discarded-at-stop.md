@@ -1,4 +1,4 @@
-# A stopping node discarded the updates of a y-websocket client that has left (partly open)
+# A stopping node discarded the updates of a y-websocket client that has left
 
 **Found by** a model acting as an independent tester.
 
@@ -45,5 +45,7 @@ The loss remains if the disk fills between the start of the connection and its e
 
 The queue now writes into the store's [reserve](../decisions/disk-reserve.md), and the first writer raises the space for the last save to the 32 MiB that its admission checks. That test passes too.
 
-**Open.** All writers of a node share those 32 MiB, because `ReserveFinalBytes` keeps the largest request and not their sum. Of 12 clients that had each left 5 MiB, 6 lost their update.
-`TestUpdatesThatTogetherExceedTheReserveSurviveAStop` is expected to fail. No copy-on-write file system was tested.
+All writers of a node shared those 32 MiB: of 12 clients that had each left 5 MiB, 6 lost their update. The queue now counts the unwritten updates of all connections and entries, and the reserve grows with that sum
+before an update is accepted. If it cannot grow, the connection closes with 1013, and a close whose entry is only in memory is never answered with 1000. `TestUpdatesThatTogetherExceedTheReserveSurviveAStop` passes.
+
+That costs a few atomic additions for each update, and disk space for the largest sum so far, in which an arriving update may count twice. No copy-on-write file system was tested.

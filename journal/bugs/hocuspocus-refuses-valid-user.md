@@ -8,7 +8,10 @@
 | The provider's offline queue has an expired token | It ended the document | A refused token leaves the present one in force. If it is the first, and may be queued, its refusal waits as above |
 | The token is in the URL | The provider answered the request for a renewal with an empty one | The same |
 | The application's cache returns the same token 30 s before the expiry | The node asked only once, so each expiry was a reconnect | It asks again each second |
+| The token expires while its document waits for a quorum | The check after the wait was terminal | It closes the socket with 1013, as any expiry does |
 | Version 2 without its own token has a state vector above 64 KiB | That was the limit of a socket without a document, even with a valid token in its URL | Such a socket has a viewer's limit |
+
+A renewed token with another `residency` claim was accepted unchecked, and now causes a reconnect.
 
 **Cost.** Version 2 without any token learns that after 30 s. A user whose renewal is refused keeps the document until the present token ends.
 

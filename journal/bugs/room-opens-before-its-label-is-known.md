@@ -1,4 +1,4 @@
-# A room opens before its node knows of the document's label (open)
+# A room opens before its node knows of the document's label (partly open)
 
 **Found by** reading the code. The tests then showed both symptoms at a gateway with an in-memory service. Neither has been seen on real nodes.
 
@@ -8,13 +8,22 @@ and does not wait for it to spread. Until it arrives, the node opens the room it
 - The room's first read has shown the label. The update stays in memory, where the node retries it, and the end of the process loses it.
 - That read has had no answer. The node takes the document for unlabelled, and writes the update to its own queue on disk.
 
-**Options.** None was built, because each changes a mechanism.
+**Options.**
 
 | option | cost |
 |---|---|
 | Write the update to the local queue in both cases | No loss, but content on a disk outside the label |
 | Send the queue entry to a node with the label | It brings back the mechanism that the proxy replaced, and does not help while the label is unknown |
 | Look up the label at every handshake | A read for each room in clusters without labels, and no connection while the document is unavailable |
-| Also look it up whenever any site has a label that the node lacks | The same, but only in clusters with labels. Nodes publish their labels at their start. It is the best candidate |
+| Also look it up whenever any site has a label that the node lacks | The same, but only in clusters with labels. Nodes publish their labels at their start. **Chosen** |
+| Accept the client at once, and look the label up meanwhile | A client that leaves in an outage again has either no disk or possibly the wrong one |
 
-**Tests.** `TestUpdateThatPrecedesTheEntryOfItsLabelSurvivesAStop` and `TestUpdateThatPrecedesTheEntryOfItsLabelReachesNoOtherDisk` are expected to fail.
+**Fix.** A handshake needs the label whenever some site has one that the node lacks. An independent test found the opposite fault of that lookup: the handshake of an unlabelled document waited 217 ms for its owner, and got 503 in an outage.
+A label never changes, so any location record at the node now answers at once. Without one the owner is asked, and after 250 ms the home shard too.
+
+**Cost.** In a cluster with labels, also unused ones as in `bivane dev`, the first handshake of a new or unknown document at a node waits for one of those answers.
+
+**Open.** The labels of sites spread by gossip too. A healthy node that has heard of none of the three failure domains which have just started with a new label still skips the lookup. Only a lookup at every handshake of every cluster would end that.
+
+**Tests.** `TestNodeThatHasNotHeardOfALabelsFirstDocumentAcceptsNoClientOfIt`, `TestHandshakeOfAnUnlabelledDocumentDoesNotWaitForItsQuorum` and `TestHandshakeNeedsNoOwnerForALabelThatANodeOrItsHomeShardHas`.
+`TestUpdateThatPrecedesTheEntryOfItsLabelSurvivesAStop` and `TestUpdateThatPrecedesTheEntryOfItsLabelReachesNoOtherDisk` have the open case, and are expected to fail.

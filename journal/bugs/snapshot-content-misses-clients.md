@@ -12,7 +12,7 @@ set the flag that refuses invalid edits only with a document's first edit, or wi
 if everything stored is a Yjs update. Setting it for every first edit that parses was rejected, because it would lock out an application whose bytes parse by chance or that mixes formats.
 
 A document with a v1 snapshot, only invalid edits after it and no Yjs writer cannot be told from one whose edits use the v2 encoding. Appending a v1 edit would break that
-application's readers, so nothing is appended there.
+application's readers, so nothing is appended there. Only a declared document type would tell them apart, so `TestSnapshotReachesAViewerAfterOnlyInvalidEdits` is expected to fail.
 
 **Cost.** The open of a Yjs writer reads a document without the flag once more.
 

@@ -25,7 +25,7 @@ missing, because the client got that from another tab, makes the node send anoth
 | Hold them, and without an answer store them if the client's state vector shows no missing insertion | Chosen. That check runs each second, and when the client leaves. |
 
 A state vector does not show deletions. So a client that leaves before its answer can have a change stored ahead of an offline deletion.
-Both are whole then, as if two users had made them.
+Both are whole then, as if two users had made them. Only discarding that change would prevent it, so `TestChangeIsNotStoredAheadOfAnOfflineDeletion` is expected to fail.
 
 ## Cost
 

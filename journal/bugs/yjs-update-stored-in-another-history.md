@@ -12,7 +12,7 @@ any history accepted the append. It could also open with a later history than th
 and fails with `history_changed` after a second. That covers held updates, a replaced room and the overflow of a full document. `PATCH`,
 `StoreYjsUpdate`, snapshots and compactions already wrote with the history that they had read.
 
-**Cost.** Such an update is discarded even if the new history has its dependencies, as it is for a session that has opened. Its client sends it again if it reconnects.
+**Cost.** Such an update was discarded even if the new history had its dependencies, until [the queue checked it again](queued-update-discarded-in-new-history.md).
 
 **Tests.** `TestChangeIsNotStoredInAnotherHistoryThanItWasCheckedAgainst`, `TestRequiredHistoryReplacesTheHistoryAtTheOpen` and
 `TestRequiredHistoryPrecedesTheAppendOfASessionThatClosedBeforeItsOpen`.

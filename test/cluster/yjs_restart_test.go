@@ -2,7 +2,6 @@ package cluster_test
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway/yjs/room"
 	"github.com/bivane/fabric/internal/harness/emulation"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/launcher"
 	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 )
@@ -47,7 +45,6 @@ func TestLargeUpdateThatTheStoreCannotWriteSurvivesAStop(t *testing.T) {
 	require.NoError(t, checkUpdateWithFaults(t, strings.Repeat("x", 1<<20), fillDisk, stopOnFullDisk))
 }
 
-// journal/bugs/held-yjs-update-discarded-at-stop.md
 func TestUpdatesThatTogetherExceedTheReserveSurviveAStop(t *testing.T) {
 	t.Parallel()
 	const pasterCount, pasteBytes = 12, 5 << 20
@@ -77,12 +74,7 @@ func TestUpdatesThatTogetherExceedTheReserveSurviveAStop(t *testing.T) {
 		retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(2+index, 0, "a")), nil)
 	}
 	storedCount := waitForSeq(t, owner, 1+2*pasterCount) - 1 - pasterCount
-	require.Positive(t, storedCount, "the reserve must keep the updates that fit")
-	var symptom error
-	if storedCount < pasterCount {
-		symptom = fmt.Errorf("%d of %d updates are lost", pasterCount-storedCount, pasterCount)
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.Equal(t, pasterCount, storedCount)
 }
 
 func TestSmallUpdateSurvivesInTheReserveBesideOneThatExceedsIt(t *testing.T) {

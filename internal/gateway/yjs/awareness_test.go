@@ -1,6 +1,7 @@
 package yjs_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/yjs/room"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/auth/authtest"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -67,6 +69,36 @@ func TestLateEchoDoesNotRestoreALeaver(t *testing.T) {
 	observer.sendMessage(yjs.MessageAwareness, encodeState(1, 5, "{}"))
 	observer.sendMessage(yjs.MessageAwareness, encodeState(2, 1, "[]"))
 	newcomer.expectMessage(yjs.MessageAwareness, encodeState(2, 1, "[]"))
+}
+
+// renewProvider replaces the announcer, whose room ends meanwhile. It returns the clock above which the node makes the new one count.
+func renewProvider(first, second *fixture) (clock uint64) {
+	announcer := first.connectClient()
+	announcer.sendMessage(yjs.MessageAwareness, encodeState(1, 50, "{}"))
+	announcer.expectMessage(yjs.MessageAwareness, encodeState(1, 50, "null"))
+	announcer.closeSocket()
+	first.waitForRooms()
+	announcer = second.connectClient()
+	announcer.sendMessage(yjs.MessageAwareness, encodeState(1, 0, "{}"))
+	_, payload := announcer.readMessage()
+	entries, err := yjs.ParseAwareness(payload, 1)
+	require.NoError(first.t, err)
+	return entries[0].Clock
+}
+
+func TestNewProviderOfADocumentContinuesItsAwarenessClock(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	require.EqualValues(t, 50, renewProvider(f, f))
+}
+
+// journal/bugs/awareness-clock-restarts.md
+func TestNewProviderAtAnotherNodeContinuesItsAwarenessClock(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	var symptom error
+	if clock := renewProvider(f, f.startGateway(gateway.Config{})); clock < 50 {
+		symptom = fmt.Errorf("the client continues after clock %d, and its peers ignore all up to 50", clock)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
 
 func TestOldConnectionDoesNotRemoveTheStateOfItsSuccessor(t *testing.T) {

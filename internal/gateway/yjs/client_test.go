@@ -90,6 +90,7 @@ func (f *fixture) waitForRelease() {
 	f.waitForRooms()
 	f.queue.RetryNow()
 	f.waitUntil("the queue is blocked or empty", f.queue.IsBlocked)
+	f.waitUntil("an empty queue needs no reserve", func() bool { return f.queue.CountEntries() > 0 || f.queue.CountUnwritten(0) == 0 })
 	f.waitUntil("the compactions have ended", func() bool { return f.getMetric("bivane_yjs_pending_compactions") == 0 })
 }
 

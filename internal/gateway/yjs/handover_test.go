@@ -176,17 +176,31 @@ func TestUpdateThatCrossesTheCloseFrameOfItsNodeIsStored(t *testing.T) {
 	}
 }
 
-func TestQueuedUpdateIsNotStoredInAnotherHistory(t *testing.T) {
-	f := startFixture(t, gateway.Config{})
-	f.postEdits(storedEdit)
-	f.failAppends(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, false)
-	f.syncSendAndLeave(offlineEdit)
-	store := f.stopGateway()
-	f.service.SetInterceptor(nil)
-	f.service.ReplaceHistory(documentID, 1)
-	f = f.startOnStore(store, gateway.Config{})
-	f.waitUntilEmpty()
-	f.requireStored(storedEdit)
+func TestQueuedUpdateIsStoredInAnotherHistoryOnlyWithItsDependencies(t *testing.T) {
+	for name, change := range laterChanges {
+		for _, keptSeq := range []uint64{1, 2} {
+			t.Run(fmt.Sprintf("%s,keptSeq=%d", name, keptSeq), func(t *testing.T) {
+				f := startFixture(t, gateway.Config{})
+				f.postEdits(storedEdit)
+				author := f.connectClient()
+				author.sendMessage(yjs.MessageSyncStep2, offlineEdit)
+				author.expectMessage(yjs.MessageUpdate, offlineEdit)
+				f.failAppends(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, false)
+				author.sendMessage(yjs.MessageUpdate, change)
+				author.closeSocket()
+				store := f.stopGateway()
+				f.service.SetInterceptor(nil)
+				f.service.ReplaceHistory(documentID, keptSeq)
+				f = f.startOnStore(store, gateway.Config{})
+				if keptSeq == 1 {
+					f.requireStored(storedEdit)
+					f.appendWithoutGateway(offlineEdit)
+					f.queue.RetryNow()
+				}
+				f.requireStored(storedEdit, offlineEdit, change)
+			})
+		}
+	}
 }
 
 func TestHeldChangeWaitsForTheOfflineEditsAcrossRestarts(t *testing.T) {

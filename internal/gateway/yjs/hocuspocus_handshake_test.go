@@ -10,6 +10,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
@@ -156,6 +157,32 @@ func TestHocuspocusProviderWithACachedTokenIsAskedAgain(t *testing.T) {
 		p.sendMessage(yjs.MessageToken, cached)
 		p.waitFor(yjs.MessageToken)
 	}
+}
+
+func TestHocuspocusTokenThatExpiresWhileItsDocumentWaitsCausesAReconnect(t *testing.T) {
+	f, issueToken := startWithTokens(t, room.Limits{})
+	lookups := make(chan func(), 1)
+	f.service.SetInterceptor(func(_ string, _ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+		lookups <- func() { done(&wire.Response{Residency: "europe"}) }
+	})
+	f.query = "residency=europe"
+	const lifetime = 3 * time.Second
+	p := f.dialProvider()
+	p.sendMessage(yjs.MessageToken, issueToken(lifetime))
+	answerLookup := <-lookups
+	time.Sleep(lifetime)
+	f.service.Run(answerLookup)
+	p.expectClose(websocket.StatusTryAgainLater, "token_expired")
+}
+
+func TestHocuspocusTokenWithAnotherResidencyCausesAReconnect(t *testing.T) {
+	issuer := authtest.NewIssuer(t)
+	p := startFixture(t, gateway.Config{Verifier: issuer.Verifier}).dialProvider()
+	for _, label := range []*string{nil, new("europe")} {
+		claims := auth.Claims{Document: new(documentID), Permissions: []auth.Permission{auth.Read, auth.Write}, Residency: label}
+		p.sendMessage(yjs.MessageToken, []byte(issuer.SignClaims(claims, time.Hour)))
+	}
+	p.expectReconnect()
 }
 
 func makeVector(clientCount uint64) yjs.StateVector {

@@ -20,12 +20,22 @@ import (
 
 // unlabelledNetwork is that of a node without labels, whose tunnels lead to target.
 type unlabelledNetwork struct {
-	target             atomic.Pointer[fixture]
-	hasForeignDocument atomic.Bool
+	target          atomic.Pointer[fixture]
+	hasForeignLabel atomic.Bool
+	// local and registered are what the node and the home shard know of every document.
+	local, registered atomic.Pointer[wire.Configuration]
 }
 
 func (*unlabelledNetwork) SatisfiesResidency(label string) bool { return label == "" }
-func (n *unlabelledNetwork) HasForeignDocument() bool           { return n.hasForeignDocument.Load() }
+func (n *unlabelledNetwork) HasForeignLabel() bool              { return n.hasForeignLabel.Load() }
+
+func (n *unlabelledNetwork) FindConfiguration(context.Context, string) (*wire.Configuration, error) {
+	return n.local.Load(), nil
+}
+
+func (n *unlabelledNetwork) ReadConfiguration(context.Context, string) (*wire.Configuration, error) {
+	return n.registered.Load(), nil
+}
 
 func (n *unlabelledNetwork) ListNodes(context.Context, string, string) ([]*wire.Node, error) {
 	if n.target.Load() == nil {
@@ -65,7 +75,7 @@ func (l labelledListener) HandleOpened(head *wire.Page, route service.RouteStati
 // startForeignGateway returns a gateway that lacks the label of every document.
 func (f *fixture) startForeignGateway() (*fixture, *unlabelledNetwork) {
 	network := &unlabelledNetwork{}
-	network.hasForeignDocument.Store(true)
+	network.hasForeignLabel.Store(true)
 	network.target.Store(f)
 	return f.startGateway(gateway.Config{Service: labelledService{f.service}, ProxyNetwork: network}), network
 }
@@ -108,11 +118,32 @@ func TestHandshakeIsRefusedUnlessANodeWithTheLabelAcceptsIt(t *testing.T) {
 	require.Zero(t, f.getMetric("bivane_yjs_documents"))
 }
 
+func TestHandshakeNeedsNoOwnerForALabelThatANodeOrItsHomeShardHas(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	f.postEdits(encodeInsertion(1, 0, "unlabelled"))
+	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
+		if request.GetCreate() != nil {
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "no quorum"))
+		} else {
+			done(execute())
+		}
+	})
+	network, configuration := &unlabelledNetwork{}, &wire.Configuration{Members: []*wire.Member{{}}}
+	network.hasForeignLabel.Store(true)
+	entry := f.startGateway(gateway.Config{ProxyNetwork: network})
+	entry.expectHandshakeRefusal("no quorum")
+	network.local.Store(configuration)
+	entry.connectClient()
+	network.local.Store(nil)
+	network.registered.Store(configuration)
+	entry.connectClient()
+}
+
 func TestRoomThatOpensBeforeItsNodeKnowsOfTheLabelEnds(t *testing.T) {
 	f := startFixture(t, gateway.Config{})
 	f.postEdits(encodeInsertion(1, 0, "resident"))
 	entry, network := f.startForeignGateway()
-	network.hasForeignDocument.Store(false)
+	network.hasForeignLabel.Store(false)
 	client := entry.dialClient()
 	client.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{}.Encode())
 	client.expectClose(websocket.StatusTryAgainLater, `lacks the document's label "europe"`)
@@ -143,7 +174,7 @@ func (heldOpenListener) HandlePage(*wire.Page) bool { return true }
 const earlyText = "early text"
 
 // sendBeforeLabelIsKnown sends earlyText, which no append stores, to a gateway that lacks the document's label and knows of no
-// such document. answerOpen shows the label to its room.
+// site that has it. answerOpen shows the label to its room.
 func sendBeforeLabelIsKnown(t *testing.T) (entry *fixture, author *client, answerOpen func()) {
 	const sessionCount = 2 // The room and the connection have one each.
 	f, opens := startFixture(t, gateway.Config{}), make(chan func(), sessionCount)

@@ -22,6 +22,19 @@ var errRoomHostFailed = errors.New("it has failed")
 // HasForeignDocument reports whether some document may have a residency that this node lacks. It is safe for concurrent use.
 func (f *Fabric) HasForeignDocument() bool { return f.placer.Labels.HasForeignDocument() }
 
+// HasForeignLabel is residency.Registry.HasForeignLabel.
+func (f *Fabric) HasForeignLabel() bool { return f.placer.Labels.HasForeignLabel() }
+
+// FindConfiguration is routing.Router.FindConfiguration.
+func (f *Fabric) FindConfiguration(documentID string) *wire.Configuration {
+	return f.router.FindConfiguration(location.DocumentKey(documentID))
+}
+
+// ReadConfiguration asks the document's home shard, which needs none of its replicas. It yields nil after a failure too.
+func (f *Fabric) ReadConfiguration(documentID string, done func(*wire.Configuration)) {
+	wiring{f}.ReadHomeShard(location.DocumentKey(documentID), func(record *wire.Record, _ *wire.Error) { done(record.GetConfiguration()) })
+}
+
 // ListShortLabels is placement.Placer.ListShortLabels.
 func (f *Fabric) ListShortLabels() []string { return f.placer.ListShortLabels() }
 

@@ -30,8 +30,8 @@ type Registry struct {
 	env        *host.Environment
 	membership *membership.Membership
 	// sitesByLabel has a wire.Node without a name for each entry, in the order of the sites.
-	sitesByLabel       map[string][]*wire.Node
-	hasForeignDocument atomic.Bool
+	sitesByLabel                        map[string][]*wire.Node
+	hasForeignDocument, hasForeignLabel atomic.Bool
 }
 
 // NewRegistry publishes the labels of this node.
@@ -53,6 +53,9 @@ func (r *Registry) addEntries(entries []*wire.ClusterEntry) {
 			r.hasForeignDocument.Store(true)
 		} else if suffix, isSite := strings.CutPrefix(entry.Key, siteKeyPrefix); isSite {
 			label, suffix, _ := strings.Cut(suffix, "/")
+			if !r.env.SatisfiesResidency(label) {
+				r.hasForeignLabel.Store(true)
+			}
 			site := &wire.Node{Site: strings.TrimSuffix(suffix, "/"+string(entry.Value)), FailureDomain: string(entry.Value)}
 			if index, isKnown := slices.BinarySearchFunc(r.sitesByLabel[label], site, compareSites); !isKnown {
 				r.sitesByLabel[label] = slices.Insert(r.sitesByLabel[label], index, site)
@@ -98,3 +101,7 @@ func (r *Registry) IsUsed(label string) bool {
 
 // HasForeignDocument reports whether some document may have a residency that this node lacks. It is safe for concurrent use.
 func (r *Registry) HasForeignDocument() bool { return r.hasForeignDocument.Load() }
+
+// HasForeignLabel is HasForeignDocument, but also true if some site has such a label. Nodes publish their labels when they
+// start, whereas the entry of a label's first document may arrive after that document's clients.
+func (r *Registry) HasForeignLabel() bool { return r.hasForeignLabel.Load() || r.HasForeignDocument() }

@@ -6,6 +6,7 @@
 package routing
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
@@ -174,6 +175,15 @@ func (r *Router) learnRecord(key string, record *wire.Record) {
 		r.shardRecords.storeRecord(key, record)
 		r.handler.HandleRoute(key, record)
 	}
+}
+
+// FindConfiguration returns some configuration of a document that this node has without a call, or nil. It may be
+// outdated, so it is only good for the fields that never change. After a revival, it could be of an unregistered history.
+func (r *Router) FindConfiguration(key string) *wire.Configuration {
+	if r.handler.HasRevivedHomeShard(key) {
+		return nil
+	}
+	return cmp.Or(r.findRecord(key), r.handler.FindRegistered(key)).GetConfiguration()
 }
 
 // findRecord returns the newest record that this node has for key, or nil.

@@ -2,6 +2,7 @@ package hocuspocus
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -20,10 +21,19 @@ const (
 func (c *channel) joinRoom(grant *auth.Grant, options room.ClientOptions) {
 	defer close(c.joinEnded)
 	m := c.multiplexer
-	client, relayed, failure := c.openRoom(grant, options)
+	label, foreign, failure := c.locateRoom(grant, options)
 	for c.shouldRetry(failure) {
 		time.Sleep(joinRetryDelay)
-		client, relayed, failure = c.openRoom(grant, options)
+		label, foreign, failure = c.locateRoom(grant, options)
+	}
+	var client *room.Client
+	var relayed *relayedChannel
+	switch failure = cmp.Or(failure, m.config.Rooms.RecheckToken(options)); {
+	case failure != nil:
+	case foreign != nil:
+		relayed = foreign.openChannel(c, options)
+	default:
+		client = m.config.Rooms.OpenClient(c, grant, options, label)
 	}
 	c.inputMutex.Lock()
 	defer c.inputMutex.Unlock()
@@ -49,22 +59,14 @@ func (c *channel) joinRoom(grant *auth.Grant, options room.ClientOptions) {
 	}
 }
 
-// openRoom returns one of its results.
-func (c *channel) openRoom(grant *auth.Grant, options room.ClientOptions) (*room.Client, *relayedChannel, *protocol.Error) {
+// locateRoom returns the document's label, and the relay to a node with it unless this node is one.
+func (c *channel) locateRoom(grant *auth.Grant, options room.ClientOptions) (label string, foreign *relay, failure *protocol.Error) {
 	m := c.multiplexer
-	label, failure := m.config.Rooms.ResolveResidency(c.inputCtx, options.DocumentID, grant, options.Residency)
-	if failure != nil {
-		return nil, nil, failure
+	label, failure = m.config.Rooms.ResolveResidency(c.inputCtx, options.DocumentID, grant, options.Residency)
+	if failure == nil && m.config.Proxy.IsForeign(label) {
+		foreign, failure = m.findRelay(label, options.DocumentID)
 	}
-	if !m.config.Proxy.IsForeign(label) {
-		client, failure := m.config.Rooms.OpenClient(c, grant, options, label)
-		return client, nil, failure
-	}
-	found, failure := m.findRelay(label, options.DocumentID)
-	if failure != nil {
-		return nil, nil, failure
-	}
-	return nil, found.openChannel(c, options), nil
+	return label, foreign, failure
 }
 
 // shouldRetry is true if closing the WebSocket would only interrupt its other documents.

@@ -6,7 +6,7 @@
 //
 //   - The document has all of its updates.
 //   - The rest of them lacks a dependency, and is parked in the document.
-//   - The document is deleted or has another history, or refuses the updates for good.
+//   - The document is deleted or lost, or refuses the updates for good.
 //
 // Adding an entry needs nothing of the document. Releasing one needs its yjs.Outline, and the decoded content only
 // if the document is full. An entry is never rewritten: each attempt subtracts what the document has already, so it

@@ -17,7 +17,7 @@ type Entry struct {
 	Residency string
 	// IsForeign is set if the node has found out only after the handshake that it lacks the document's label. The entry then stays in memory.
 	IsForeign bool
-	// HistoryID is the only history that may store the updates, or 0 if the client has seen none on this connection.
+	// HistoryID is the history against which Accepted was checked, or 0 if the client has seen none on this connection.
 	HistoryID uint64
 	ClosedAt  time.Time
 	// Accepted precedes the backlog, and is stored without a check of its dependencies. It may have a sync step 2,
@@ -40,6 +40,9 @@ func (e *Entry) getFlags() uint32 {
 	}
 	return wire.FlagYjs
 }
+
+// HoldAccepted makes every update wait for its dependencies, which a restore or a revival may have lost.
+func (e *Entry) HoldAccepted() { e.Accepted, e.Held = nil, slices.Concat(e.Accepted, e.Held) }
 
 // takeReady removes the updates that document has or may get now, and returns the edits for the latter.
 func (e *Entry) takeReady(document Document) (edits [][]byte) {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bivane/fabric/client/protocol"
@@ -57,6 +58,9 @@ type Queue struct {
 	tickets  map[uint64]*Ticket
 	schedule schedule
 	lastID   uint64
+
+	// unwrittenBytes counts the updates of open connections and of entries that only memory has. The process can save reservedBytes when it ends.
+	unwrittenBytes, reservedBytes atomic.Int64
 }
 
 // Open returns the queue that config.Store holds, with every entry active.
@@ -79,12 +83,35 @@ func Open(ctx context.Context, config Config) (*Queue, error) {
 // AdmitWriter refuses a new y-websocket writer if the queue may have no space for what that leaves behind.
 func (q *Queue) AdmitWriter() *protocol.Error {
 	if err := q.table.ReserveSpace(writerSpaceBytes); err != nil {
-		return protocol.NewError(protocol.CodeUnavailable, "the node has no disk space for unstored updates: %v", err)
+		return newSpaceError(err)
 	}
 	if count := q.CountEntries(); count >= maxEntryCount {
 		return protocol.NewError(protocol.CodeUnavailable, "the node has the unstored updates of %d connections", count)
 	}
 	return nil
+}
+
+// CountUnwritten adds deltaBytes to the updates that ReserveUnwritten covers.
+func (q *Queue) CountUnwritten(deltaBytes int) (totalBytes int64) {
+	return q.unwrittenBytes.Add(int64(deltaBytes))
+}
+
+// ReserveUnwritten fails if the disk could fill so that the end of the process loses some unwritten updates.
+func (q *Queue) ReserveUnwritten() *protocol.Error {
+	neededBytes := q.unwrittenBytes.Load()
+	if neededBytes <= max(writerSpaceBytes, q.reservedBytes.Load()) {
+		return nil
+	}
+	neededBytes += writerSpaceBytes - neededBytes%writerSpaceBytes
+	if err := q.table.ReserveSpace(int(neededBytes)); err != nil {
+		return newSpaceError(err)
+	}
+	q.reservedBytes.Store(neededBytes)
+	return nil
+}
+
+func newSpaceError(err error) *protocol.Error {
+	return protocol.NewError(protocol.CodeUnavailable, "the node has no disk space for unstored updates: %v", err)
 }
 
 // CountEntries includes the entries that are not active or not durable.
@@ -101,6 +128,7 @@ func (q *Queue) Add(entry *Entry) *Ticket {
 	// their total, and typing keeps the minimum of the class Edit.
 	ticket.memory = q.config.Gate.NewReservation(admission.Read)
 	ticket.memory.Resize(ticket.sizeBytes + capacity.OperationBytes)
+	q.CountUnwritten(ticket.memory.GetSizeBytes())
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	// The store erases a range faster if its keys are not used again, also after a restart.
@@ -122,9 +150,17 @@ func (q *Queue) Write(ctx context.Context, ticket *Ticket) error {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.releaseUnwritten(ticket)
 	ticket.unwritten = nil
-	ticket.memory.Release()
 	return nil
+}
+
+// releaseUnwritten requires mutex.
+func (q *Queue) releaseUnwritten(ticket *Ticket) {
+	if ticket.unwritten != nil {
+		q.CountUnwritten(-ticket.memory.GetSizeBytes())
+		ticket.memory.Release()
+	}
 }
 
 // Activate lets a Releaser store the entry. No append of its updates may still be in progress.
@@ -147,7 +183,7 @@ func (q *Queue) Remove(ctx context.Context, ticket *Ticket) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	delete(q.tickets, ticket.id)
-	ticket.memory.Release()
+	q.releaseUnwritten(ticket)
 	return nil
 }
 

@@ -48,8 +48,9 @@ func (r *release) releaseEntries(ctx context.Context) error {
 		return failure
 	}
 	r.version = version{response.GetPage().GetHistoryId(), response.GetPage().GetSeq(), r.fabric.CanPark()}
+	// An append would create a document that has been lost, and so block its restore.
 	err := r.removeFinished(ctx, func(ticket *Ticket) (bool, error) {
-		return isDeleted || ticket.historyID != 0 && ticket.historyID != r.version.historyID, nil
+		return isDeleted || ticket.historyID != 0 && r.version.historyID == 0, nil
 	})
 	r.result.blockedAt = r.blockedAt
 	if err != nil || len(r.tickets) == 0 || !r.mayScan || r.blockedAt != nil && *r.blockedAt == r.version {
@@ -138,6 +139,9 @@ func (r *release) advanceEntries(ctx context.Context, mayPark bool) error {
 			return true, nil
 		} else if err != nil {
 			return false, err
+		}
+		if entry.HistoryID != 0 && entry.HistoryID != r.version.historyID {
+			entry.HoldAccepted()
 		}
 		failure := r.appendEdits(ctx, entry, entry.takeReady(&r.outline))
 		if failure == nil && len(entry.Held) > 0 {

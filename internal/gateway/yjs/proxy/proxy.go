@@ -27,8 +27,12 @@ import (
 type Network interface {
 	// SatisfiesResidency reports whether this node may hold a document with label, which may be empty.
 	SatisfiesResidency(label string) bool
-	// HasForeignDocument reports whether that may be false for some document.
-	HasForeignDocument() bool
+	// HasForeignLabel reports whether that is false for some label of the cluster.
+	HasForeignLabel() bool
+	// FindConfiguration returns a configuration of the document that this node has already, or nil. The caller must not change it.
+	FindConfiguration(ctx context.Context, documentID string) (*wire.Configuration, error)
+	// ReadConfiguration is FindConfiguration at the document's home shard.
+	ReadConfiguration(ctx context.Context, documentID string) (*wire.Configuration, error)
 	// ListNodes returns a few available nodes with label, nearest first.
 	ListNodes(ctx context.Context, label, documentID string) ([]*wire.Node, error)
 	// DialNode returns a tunnel, which closes by itself when node fails or is revoked.
@@ -59,8 +63,21 @@ func (d *Dialer) IsForeign(label string) bool {
 	return d.Network != nil && !d.Network.SatisfiesResidency(label)
 }
 
-// HasForeignDocument reports whether IsForeign may be true for some document.
-func (d *Dialer) HasForeignDocument() bool { return d.Network != nil && d.Network.HasForeignDocument() }
+// HasForeignLabel reports whether IsForeign may be true for some document.
+func (d *Dialer) HasForeignLabel() bool { return d.Network != nil && d.Network.HasForeignLabel() }
+
+// FindLabel returns the label of a document that exists, from this node's records or else, with asksHomeShard, from its home shard.
+func (d *Dialer) FindLabel(ctx context.Context, documentID string, asksHomeShard bool) (label string, isKnown bool) {
+	if d.Network == nil {
+		return "", false
+	}
+	find := d.Network.FindConfiguration
+	if asksHomeShard {
+		find = d.Network.ReadConfiguration
+	}
+	configuration, _ := find(ctx, documentID) // It fails only if ctx ends.
+	return configuration.GetResidency(), len(configuration.GetMembers()) > 0 && !configuration.Deleted
+}
 
 // CountUpstreams returns the number of open upstreams.
 func (d *Dialer) CountUpstreams() int64 { return d.openCount.Load() }

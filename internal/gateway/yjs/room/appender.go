@@ -159,6 +159,7 @@ func (a *appender) addUpdate(data []byte, isAdmitted bool) {
 	c, gate := a.connection, a.connection.handler.config.Gate
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	c.handler.config.Queue.CountUnwritten(computeHeldBytes(data))
 	if a.updates = append(a.updates, data); len(a.updates) == 1 {
 		c.appendWait.restart()
 	}
@@ -235,6 +236,7 @@ func (a *appender) finishInput() (updates [][]byte, historyID uint64) {
 	defer a.mutex.Unlock()
 	a.isFinishing = true
 	a.unadmitted.Release()
+	a.connection.handler.config.Queue.CountUnwritten(-computeHeldBytes(a.updates...))
 	updates, a.updates = a.updates, slices.Clone(a.updates[:a.admittedCount])
 	return updates, a.historyID
 }
@@ -401,6 +403,9 @@ func (a *appender) acknowledgeEdits(count int) {
 func (a *appender) dropUpdates(count int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if !a.isFinishing {
+		a.connection.handler.config.Queue.CountUnwritten(-computeHeldBytes(a.updates[:count]...))
+	}
 	clear(a.updates[:count])
 	a.updates, a.takenCount, a.admittedCount = a.updates[count:], a.takenCount-count, a.admittedCount-count
 	a.storedCount += uint64(count)

@@ -16,11 +16,18 @@ const (
 	// maxMessageEntries bounds a client's message, which may echo every state of the document.
 	maxMessageEntries = 1 << 16
 	// renewalDelay lets clients that reconnect together share one renewal of the others' states.
-	renewalDelay = time.Second
+	renewalDelay       = time.Second
+	maxAwarenessClocks = 1 << 14
 )
 
 var errAwarenessTooLarge = protocol.NewError(protocol.CodePresenceTooLarge,
 	"the awareness state exceeds the limit of %d bytes, so it is not shared", service.MaxPresenceBytes)
+
+// awarenessKey has the subject, so that nobody can raise the clock of another's client.
+type awarenessKey struct {
+	authorKey
+	client uint64
+}
 
 // announcement is a state that a connection publishes.
 type announcement struct {
@@ -87,6 +94,10 @@ func (r *room) admitEntry(c *connection, entry yjs.AwarenessEntry) bool {
 	// same clock. A first announcement without a tombstone may be a reconnect too, because a room can be
 	// younger than the clients of other gateways.
 	removedClock, found := r.awareness.GetRemovedClock(entry.Client)
+	if !found && c.member.announcements.Len() == 0 {
+		// A new provider for the same Y.Doc starts at clock 0.
+		removedClock, _ = r.handler.awarenessClocks.Get(awarenessKey{c.getAuthorKey(), entry.Client})
+	}
 	isStale := found && entry.Clock <= removedClock
 	if isStale || !found && c.member.announcements.Len() == 0 {
 		c.sendOwnRemoval(entry.Client, max(entry.Clock, removedClock))
@@ -98,7 +109,7 @@ func (r *room) replaceAnnouncement(c *connection, entry yjs.AwarenessEntry) {
 	m := &c.member
 	announced := m.announcements.Get(entry.Client)
 	if entry.State == nil || announced == nil && m.announcements.Len() >= yprotocol.MaxSessionEntries {
-		m.withdrawAnnouncement(entry.Client)
+		c.withdrawAnnouncement(entry.Client)
 		return
 	}
 	if announced == nil {
@@ -114,11 +125,11 @@ func (r *room) replaceAnnouncement(c *connection, entry yjs.AwarenessEntry) {
 	// A relayed state that does not fit still arrives through its own tab's connection.
 	for client := range m.announcements.All() {
 		if client != c.identity.GetYjsClient() && len(m.encodePresence()) > service.MaxPresenceBytes {
-			m.withdrawAnnouncement(client)
+			c.withdrawAnnouncement(client)
 		}
 	}
 	if len(m.encodePresence()) > service.MaxPresenceBytes {
-		m.withdrawAnnouncement(entry.Client)
+		c.withdrawAnnouncement(entry.Client)
 		c.sendWarning(errAwarenessTooLarge)
 	}
 }
@@ -127,16 +138,19 @@ func (r *room) newAnnouncement(c *connection, client uint64) *announcement {
 	return &announcement{lease: yprotocol.Lease{
 		Timeout: r.handler.config.Limits.AwarenessTimeout, Mutex: &r.mutex, RequestRenewal: c.requestRenewal,
 		Expire: func() {
-			c.member.withdrawAnnouncement(client)
+			c.withdrawAnnouncement(client)
 			c.session.SetPresence(c.member.encodePresence())
 		},
 	}}
 }
 
-func (m *member) withdrawAnnouncement(client uint64) {
-	if announced := m.announcements.Get(client); announced != nil {
+func (c *connection) withdrawAnnouncement(client uint64) {
+	if announced := c.member.announcements.Get(client); announced != nil {
 		announced.lease.Stop()
-		m.announcements.Delete(client)
+		c.member.announcements.Delete(client)
+		if client == c.identity.GetYjsClient() {
+			c.handler.awarenessClocks.Add(awarenessKey{c.getAuthorKey(), client}, announced.Clock)
+		}
 	}
 }
 

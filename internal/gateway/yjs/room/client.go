@@ -40,19 +40,25 @@ func (h *Handler) IsValidToken(token string) bool {
 // GetTokenTimeout returns Limits.TokenTimeout.
 func (h *Handler) GetTokenTimeout() time.Duration { return h.config.Limits.TokenTimeout }
 
-// OpenClient adds a client with grant to the room of its document. residency is the result of ResolveResidency.
-// Unless it fails, Client.Leave must follow.
-func (h *Handler) OpenClient(transport Transport, grant *auth.Grant, options ClientOptions, residency string) (*Client, *protocol.Error) {
-	// The token may have ended since AdmitClient.
-	if _, failure := h.config.Verifier.Authorize(options.Token, options.DocumentID, auth.Read); failure != nil {
-		return nil, failure
+// RecheckToken fails if the token has ended since AdmitClient. As after the open, the client must then reconnect with a new one.
+func (h *Handler) RecheckToken(options ClientOptions) *protocol.Error {
+	_, failure := h.config.Verifier.Authorize(options.Token, options.DocumentID, auth.Read)
+	if failure == nil {
+		return nil
 	}
+	return &protocol.Error{Code: failure.Code, Message: failure.Message, Retryable: true}
+}
+
+// OpenClient adds a client with grant to the room of its document. residency is the result of ResolveResidency.
+// Client.Leave must follow.
+func (h *Handler) OpenClient(transport Transport, grant *auth.Grant, options ClientOptions, residency string) *Client {
 	c := &connection{
 		handler: h, socket: transport, openedAt: time.Now(), identity: h.refusals.NewIdentity(options.DocumentID),
 		dialect: dialectHocuspocus, token: options.Token, isSingleProvider: options.IsSingleProvider, residency: residency,
+		claimedLabel: getClaimedLabel(grant),
 	}
 	c.openDocument(options.DocumentID, grant, options.KeepsDeleted)
-	return &Client{c}, nil
+	return &Client{c}
 }
 
 // HandleMessage processes a message. A payload of up to socket.MaxBorrowedBytes is not retained.
@@ -92,7 +98,7 @@ func (client *Client) Broadcast(message *wire.Broadcast) {
 	c.chargeMessage()
 }
 
-// RefreshToken replaces the client's token. One with another subject or permission needs a new connection.
+// RefreshToken replaces the client's token. One with another subject, permission or residency needs a new connection.
 //
 // A refused one leaves the present token in force. It is empty if that came from the URL, and may be from the provider's
 // offline queue.
@@ -105,8 +111,8 @@ func (client *Client) RefreshToken(token string) {
 		if token != "" && c.isTokenExpiring.CompareAndSwap(true, false) {
 			c.repeatTokenRequest()
 		}
-	case grant.Subject() != c.subject || grant.Allows(c.room.documentID, auth.Write) != (c.appender != nil):
-		c.closeWithCode(socket.CloseTryAgainLater, protocol.NewError(protocol.CodeTokenExpired, "the new token has another subject or permission"))
+	case grant.Subject() != c.subject || grant.Allows(c.room.documentID, auth.Write) != (c.appender != nil) || getClaimedLabel(grant) != c.claimedLabel:
+		c.closeWithCode(socket.CloseTryAgainLater, protocol.NewError(protocol.CodeTokenExpired, "the new token has another subject, permission or residency"))
 	default:
 		c.stopWatchingToken()
 		c.room.mutex.Lock()
@@ -114,6 +120,11 @@ func (client *Client) RefreshToken(token string) {
 		c.room.mutex.Unlock()
 		c.watchToken(grant)
 	}
+}
+
+func getClaimedLabel(grant *auth.Grant) string {
+	claimed, _ := grant.ResolveResidency(nil) // Only a parameter can conflict with the claim.
+	return claimed.GetLabel()
 }
 
 func (c *connection) repeatTokenRequest() {

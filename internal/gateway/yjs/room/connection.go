@@ -51,8 +51,8 @@ type connection struct {
 	hasTokenInURL bool
 	// isSingleProvider is set if the application has declared that its Y.Doc gets remote content only from this node.
 	isSingleProvider bool
-	// residency is the result of ResolveResidency.
-	residency string
+	// residency is the result of ResolveResidency, and claimedLabel the claim of a Hocuspocus client's first token.
+	residency, claimedLabel string
 	// isTokenExpiring is set once the client has been asked to replace token.
 	isTokenExpiring atomic.Bool
 	// The reader owns these fields. hasSyncStep is set by the client's first sync step 1 or 2.
@@ -219,6 +219,9 @@ func (c *connection) handleUpdate(messageType yjs.MessageType, payload []byte) *
 			return failure
 		}
 	}
+	if c.sequencer != nil {
+		defer c.reserveDiskSpace(payload)()
+	}
 	switch update, err := c.subtractStored(payload); {
 	case err != nil:
 		return newViolation(err)
@@ -232,6 +235,17 @@ func (c *connection) handleUpdate(messageType yjs.MessageType, payload []byte) *
 		c.sendWarning(errReadOnly)
 	}
 	return nil
+}
+
+// reserveDiskSpace counts payload as unwritten until release. Without space for it, the connection closes while its
+// client may still be there to send the update again. The node keeps what it has read.
+func (c *connection) reserveDiskSpace(payload []byte) (release func()) {
+	queue, sizeBytes := c.handler.config.Queue, computeHeldBytes(payload)
+	queue.CountUnwritten(sizeBytes)
+	if failure := queue.ReserveUnwritten(); failure != nil {
+		c.closeWithError(failure)
+	}
+	return func() { queue.CountUnwritten(-sizeBytes) }
 }
 
 // subtractStored returns the part of an update that the room lacks. It never waits for the room to load, because a close

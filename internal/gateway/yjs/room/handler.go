@@ -94,6 +94,8 @@ type Handler struct {
 	unfinishedDownloads *lru.Cache[downloadKey, time.Time]
 	// residencies has the labels of some documents by ID. A label never changes, and an ID is never reused.
 	residencies *lru.Cache[string, string]
+	// awarenessClocks has the last clock of the clients that have left a room, which may have ended since.
+	awarenessClocks *lru.Cache[awarenessKey, uint64]
 
 	mutex       sync.Mutex
 	rooms       map[string]*room
@@ -132,6 +134,7 @@ func New(config Config) *Handler {
 	h.idleAuthors, _ = simplelru.NewLRU[authorKey, author](maxIdleAuthors, nil) // Only a size of 0 fails.
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)
 	h.residencies, _ = lru.New[string, string](maxCachedResidencies)
+	h.awarenessClocks, _ = lru.New[awarenessKey, uint64](maxAwarenessClocks)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.refusals = yprotocol.NewRefusalLimiter(config.Limits.RefusalDelay, config.MaxConnections, h.ctx.Done())
 	h.metrics = registerMetrics(h)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
-	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/gateway/yjs/pending"
 )
@@ -39,11 +38,12 @@ func (c *connection) handOverUpdates() handover {
 	}
 	c.appender.recordHistory(c.room.inbox.historyID.Load())
 	entry.Accepted, entry.HistoryID = c.appender.finishInput()
+	if c.appender.checkHistory() != nil {
+		entry.HoldAccepted()
+	}
 	result.hasHeld = len(entry.Held) > 0
-	switch failure, historyFailure := c.getFailure(), c.appender.checkHistory(); {
+	switch failure := c.getFailure(); {
 	case !result.hasHeld && len(entry.Accepted) == 0:
-	case historyFailure != nil:
-		result.loss = problem.FromWire(historyFailure)
 	case result.isFinal(failure):
 		result.loss = failure
 	default:

@@ -98,7 +98,7 @@ func (r *room) removeMember(c *connection) {
 	c.member.replaceRequest(nil)
 	r.delivery.log.RemoveReader(c.member.awareness)
 	for client := range c.member.announcements.All() {
-		c.member.withdrawAnnouncement(client)
+		c.withdrawAnnouncement(client)
 	}
 }
 

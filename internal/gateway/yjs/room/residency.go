@@ -3,17 +3,23 @@ package room
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
-const maxCachedResidencies = 1 << 14
+const (
+	maxCachedResidencies = 1 << 14
+	// homeShardDelay is the time without the owner's answer after which the home shard is asked for a label too.
+	homeShardDelay = 250 * time.Millisecond
+)
 
 // ResolveResidency returns the label of a document, which it creates for a writer if needed. It precedes the client's first message, because
-// the label decides which node has the room. It is empty if neither the client nor any document has a label that matters to this node.
+// the label decides which node has the room. It is empty if the client names none, and this node has every label of the cluster.
 func (h *Handler) ResolveResidency(ctx context.Context, documentID string, grant *auth.Grant, parameter *string) (string, *protocol.Error) {
 	request := &wire.Request{Tenant: uint32(grant.Tenant()), Operation: &wire.Request_Read{Read: &wire.Read{Limit: new(uint32(0))}}}
 	if grant.Allows(documentID, auth.Write) {
@@ -23,25 +29,52 @@ func (h *Handler) ResolveResidency(ctx context.Context, documentID string, grant
 		}
 		request.Residency, request.Operation = requested, &wire.Request_Create{Create: &wire.Create{}}
 	}
-	if request.Residency == nil && !h.config.Proxy.HasForeignDocument() {
+	if request.Residency == nil && !h.config.Proxy.HasForeignLabel() {
 		return "", nil
 	}
-	if label, isKnown := h.residencies.Get(documentID); isKnown {
-		return label, problem.FromWire(request.Residency.CheckDocument(label))
+	label, isKnown := h.residencies.Get(documentID)
+	if !isKnown {
+		label, isKnown = h.config.Proxy.FindLabel(ctx, documentID, false)
 	}
-	responses := make(chan *wire.Response, 1)
-	h.config.Service.Submit(documentID, request, func(response *wire.Response) { responses <- response })
-	select {
-	case response := <-responses:
-		if response.Error != nil {
-			return "", problem.FromWire(response.Error)
+	if !isKnown {
+		var failure *protocol.Error
+		if label, failure = h.readLabel(ctx, documentID, request); failure != nil {
+			return "", failure
 		}
-		label := cmp.Or(response.Residency, response.GetPage().GetResidency())
 		h.residencies.Add(documentID, label)
-		return label, nil
-	case <-ctx.Done():
-		return "", protocol.NewError(protocol.CodeUnavailable, "the connection ended before the document's residency was known")
 	}
+	return label, problem.FromWire(request.Residency.CheckDocument(label))
+}
+
+// readLabel sends request to the document's owner. A label never changes, so the home shard has it too during an outage of the document.
+func (h *Handler) readLabel(ctx context.Context, documentID string, request *wire.Request) (string, *protocol.Error) {
+	responses, registered := make(chan *wire.Response, 1), make(chan *string, 1)
+	h.config.Service.Submit(documentID, request, func(response *wire.Response) { responses <- response })
+	homeCtx, cancel := context.WithTimeout(ctx, service.RequestTimeout)
+	defer cancel()
+	timer := time.AfterFunc(homeShardDelay, func() {
+		if label, isKnown := h.config.Proxy.FindLabel(homeCtx, documentID, true); isKnown {
+			registered <- &label
+		}
+		close(registered)
+	})
+	defer timer.Stop()
+	var failure *protocol.Error
+	for homeResult := registered; failure == nil || homeResult != nil; {
+		select {
+		case response := <-responses:
+			if failure = problem.FromWire(response.Error); !failure.GetRetryable() {
+				return cmp.Or(response.Residency, response.GetPage().GetResidency()), failure
+			}
+		case label := <-homeResult:
+			if homeResult = nil; label != nil {
+				return *label, nil
+			}
+		case <-ctx.Done():
+			return "", protocol.NewError(protocol.CodeUnavailable, "the connection ended before the document's residency was known")
+		}
+	}
+	return "", failure
 }
 
 // NewForeignError returns the refusal of a node that must not have the room of a document with label. It is retryable.
@@ -49,10 +82,11 @@ func NewForeignError(label string) *wire.Error {
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node lacks the document's label %q", label)
 }
 
-// dropForeignContent ends a room that has opened before its node knew that any document has the label. Its clients are proxied when they return.
+// dropForeignContent ends a room that has opened before its node knew that any site has the label. Its clients are proxied when they return.
 func (r *room) dropForeignContent(batch *events) {
 	if label := batch.head.GetResidency(); label != "" && r.handler.config.Proxy.IsForeign(label) {
 		r.isForeign.Store(true)
+		r.handler.residencies.Add(r.documentID, label)
 		*batch = events{failure: NewForeignError(label)}
 	}
 }

@@ -39,6 +39,8 @@ type sequencer struct {
 	// memory and timer are nil unless an update is held.
 	memory *capacity.Reservation
 	timer  *time.Timer
+	// unwrittenBytes is the part of backlog.Held in pending.Queue.CountUnwritten.
+	unwrittenBytes int
 	// claimMemory, which may be nil, covers backlog.Claimed.
 	claimMemory *capacity.Reservation
 }
@@ -101,6 +103,7 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 		c.heldWait.restart()
 	}
 	s.backlog.Held = append(s.backlog.Held, data)
+	s.setUnwrittenBytes(s.unwrittenBytes + computeHeldBytes(data))
 	if !s.isAnswerDue {
 		s.isAnswerDue = true
 		c.sendMessage(yjs.MessageSyncStep1, s.document.StateVector().Encode())
@@ -161,7 +164,11 @@ func (s *sequencer) takeBacklog() pending.Backlog {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	backlog := s.backlog
+	if backlog.IsOrdered && len(s.accepted) > 0 {
+		backlog.Claimed = s.accepted // Another history may lack the connection's earlier insertions.
+	}
 	s.backlog.Held, s.isFinished = nil, true
+	s.setUnwrittenBytes(0)
 	s.claimMemory.Release()
 	s.releaseMemory() // heldWait continues until the queue has the backlog.
 	return backlog
@@ -175,6 +182,7 @@ func (s *sequencer) hasHeldUpdates() bool {
 
 // shrinkMemory follows the removal of held updates.
 func (s *sequencer) shrinkMemory() {
+	s.setUnwrittenBytes(computeHeldBytes(s.backlog.Held...))
 	if s.backlog.Claimed == nil {
 		s.claimMemory.Release()
 	}
@@ -184,6 +192,11 @@ func (s *sequencer) shrinkMemory() {
 	}
 	s.releaseMemory()
 	s.connection.heldWait.stop()
+}
+
+func (s *sequencer) setUnwrittenBytes(sizeBytes int) {
+	s.connection.handler.config.Queue.CountUnwritten(sizeBytes - s.unwrittenBytes)
+	s.unwrittenBytes = sizeBytes
 }
 
 func (s *sequencer) releaseMemory() {
