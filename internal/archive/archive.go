@@ -31,6 +31,8 @@ type Config struct {
 	Store                                        host.ObjectStore
 	ResidencyStores                              map[string]host.ObjectStore
 	Interval, HistoryRetention, DeletedRetention time.Duration
+	// MinRewriteCount is 0, unless a test has logs uploaded again after fewer segments.
+	MinRewriteCount uint64
 }
 
 // Dependencies are the parts of the node that the archive uses.
@@ -67,22 +69,24 @@ type Statistics struct {
 
 // Archive is one node's part of the archive.
 type Archive struct {
-	Uploader *Uploader
-	Reader   *Reader
-	Server   *Server
+	Uploader   *Uploader
+	Reader     *Reader
+	Server     *Server
+	Tombstones *Tombstones
 
 	dependencies Dependencies
 	config       Config
 	buckets      map[string]*bucket
-	tombstones   *tombstoneQueue
 	statistics   Statistics
 }
 
 // New starts the archive's duty, which is enabled while the cluster has an archiver.
 func New(d Dependencies, config Config) *Archive {
 	a := &Archive{dependencies: d, config: config, buckets: map[string]*bucket{}}
-	a.tombstones = newTombstoneQueue(d.Env, d.Registry)
-	a.Uploader = &Uploader{env: d.Env, duties: d.Duties, registry: d.Registry, tombstones: a.tombstones, statistics: &a.statistics}
+	a.Tombstones = &Tombstones{env: d.Env, registry: d.Registry, owned: map[string]*ownedShard{}}
+	d.Env.Clock.Schedule(tombstoneRetryDelay, func() { queuedTombstones{d.Env, d.Registry}.sendBatch(nil) })
+	a.Uploader = &Uploader{env: d.Env, duties: d.Duties, registry: d.Registry, statistics: &a.statistics, holdCounts: map[*replication.Replica]int{}}
+	a.Uploader.minRewriteCount = config.MinRewriteCount
 	a.Reader = &Reader{env: d.Env, duties: d.Duties, registry: d.Registry, service: d.Service}
 	a.Server = &Server{env: d.Env, membership: d.Membership, buckets: a.buckets, statistics: &a.statistics}
 	stores := map[string]host.ObjectStore{"": config.Store}
@@ -126,20 +130,14 @@ func (a *Archive) ReviewClusterState() {
 		a.buckets[residency].handleClusterState()
 	}
 	d.Duties.ReviewPolicies()
-}
-
-// HandleRecord archives the tombstone of a document once its home shard has that. This node then has no replica of it.
-func (a *Archive) HandleRecord(key string, record *wire.Record) {
-	d, configuration := a.dependencies, record.GetConfiguration()
-	if configuration.GetDeleted() && d.Env.ArchiveIDs[configuration.Residency] != 0 && d.Engine.Catalog().FindState(key) == nil {
-		a.tombstones.addTombstone(key, a.tombstones.newName(record.Configuration))
-	}
+	a.Tombstones.reviewArchiveIDs()
 }
 
 // GetStatistics takes time in proportion to the documents that are owned or pending.
 func (a *Archive) GetStatistics() Statistics {
 	statistics := a.statistics
 	statistics.Pending = a.dependencies.Duties.GetStatistics(wire.Duty_DUTY_ARCHIVE)
+	a.Tombstones.addPending(&statistics.Pending)
 	statistics.ArchiverCount = len(a.dependencies.Registry.getSet("").archivers)
 	statistics.ResidencyArchiverCounts = map[string]int{}
 	for residency, set := range a.dependencies.Registry.sets {

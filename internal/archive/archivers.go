@@ -164,7 +164,8 @@ func (s *archiverSet) uploadObject(call *wire.ArchiveCall, done func(isStored bo
 	s.submitCall(call, s.env.Clock.Now()+attemptCount*uploadTimeout, func(response *wire.Response) {
 		if isRefusedBackfill(call, response) {
 			s.backfillResumesAt = s.env.Clock.Now() + s.env.DrawBackoff(maxBackfillPause, maxBackfillPause, 0, 2)
-		} else if response.Error != nil && !s.isDown {
+		} else if response.Error != nil && response.Error.Code != wire.ErrorCode_ERROR_CODE_OVERLOADED && !s.isDown {
+			// An overloaded archiver makes progress, so deletions keep waiting for it.
 			s.env.Logger.Warn("uploads to the archive fail; edits stay on their replicas until it returns", "residency", s.residency, "error", response.Error.Message)
 			s.isDown, s.downSince, s.probeCount = true, s.env.Clock.Now(), 0
 			s.scheduleProbe()

@@ -59,7 +59,7 @@ func (b *bucket) checkMarker() {
 		b.timer.Reset(retryInterval)
 		return
 	}
-	prefix := fmt.Sprintf("%smarker.%s.", object.FormatClusterPrefix(d.Membership.ClusterID()), b.archivers.residency)
+	prefix := object.FormatMarkerPrefix(d.Membership.ClusterID(), b.archivers.residency)
 	mayReplace, nextID := archiveID == pendingArchiveID || b.isAbandoned(), (archiveID>>32+1)<<32|uint64(b.markerSuffix)
 	foundID, err := archiveID, error(nil)
 	b.isChecking = true

@@ -45,7 +45,7 @@ func putUnlessStored(store host.ObjectStore, key string, content *wire.ArchiveOb
 	if !errors.Is(readError, host.ErrNoObject) && !errors.Is(readError, errUndecodable) {
 		return 0, readError
 	}
-	data := object.Encode(content)
+	data := object.Encode(key, content)
 	if err = store.PutObject(key, data); err == nil && errors.Is(readError, errUndecodable) {
 		// Either the object was damaged, or a server other than the bucket is answering.
 		err = checkStored(store, key)
@@ -58,7 +58,7 @@ func checkStored(store host.ObjectStore, key string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := object.Decode(stored[0]); err != nil {
+	if _, err := object.Decode(key, stored[0]); err != nil {
 		return fmt.Errorf("%w %s: %w", errUndecodable, key, err)
 	}
 	return nil

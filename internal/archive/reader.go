@@ -44,7 +44,7 @@ func (r *Reader) confirmHead(replica *replication.Replica, split *document.Split
 		page := confirmed.Page
 		head := &wire.HistoryHead{
 			Seq: page.Seq, Epoch: page.Epoch, Owner: page.Owner, HistoryId: page.HistoryId, Flags: page.Flags, TimeMs: split.TimeMs(), AtSeq: read.AtSeq,
-			Residency: page.Residency, ChangedIndex: split.ChangedIndex(),
+			Residency: page.Residency, Generation: page.Generation, ChangedIndex: split.ChangedIndex(), SnapshotIndex: new(split.SnapshotIndex()),
 		}
 		if read.GetAtSeq() > head.Seq {
 			failure := wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "at_seq is %d, and the last seq is %d", *read.AtSeq, head.Seq)
@@ -98,12 +98,18 @@ func locateVersion(split *document.Split, read *wire.HistoryRead, head *wire.His
 
 // ReadHistory runs both steps for a request of this node's gateway. The response has a page or versions.
 func (r *Reader) ReadHistory(documentID string, request *wire.Request, done func(*wire.Response)) {
-	h := &historyRead{Reader: r, documentID: documentID, read: request.GetHistoryRead(), done: done, receivedAt: r.env.Clock.Now() - request.GetElapsed()}
-	h.acceptsInterim, h.tenant = request.AcceptsInterim, request.Tenant
-	r.service.Submit(documentID, request, func(response *wire.Response) {
+	h := &historyRead{Reader: r, documentID: documentID, request: request, read: request.GetHistoryRead(), done: done}
+	h.receivedAt, h.acceptsInterim, h.tenant = r.env.Clock.Now()-request.GetElapsed(), request.AcceptsInterim, request.Tenant
+	h.locateVersion()
+}
+
+func (h *historyRead) locateVersion() {
+	request := h.request.CloneVT()
+	request.SetElapsed(h.env.Clock.Now() - h.receivedAt)
+	h.service.Submit(h.documentID, request, func(response *wire.Response) {
 		switch h.head = response.HistoryHead; {
 		case response.Error != nil:
-			done(response)
+			h.done(response)
 		case h.head.IsInLog:
 			h.readDocument()
 		default:
@@ -115,6 +121,7 @@ func (r *Reader) ReadHistory(documentID string, request *wire.Request, done func
 type historyRead struct {
 	*Reader
 	documentID     string
+	request        *wire.Request
 	read           *wire.HistoryRead
 	head           *wire.HistoryHead
 	receivedAt     time.Duration
@@ -144,8 +151,8 @@ func (h *historyRead) readDocument() {
 		switch page := response.Page; {
 		case response.Error != nil || response.IsInterim:
 			h.done(response)
-		case page.Snapshot.GetSeq() > seq:
-			h.done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "a snapshot has just replaced seq %d, so the next attempt reads the archive", seq))
+		case page.Snapshot.GetSeq() > seq || page.Snapshot != nil && h.head.SnapshotIndex != nil && page.SnapshotIndex != *h.head.SnapshotIndex:
+			h.locateVersion() // A snapshot has just replaced what the owner found in its log.
 		default:
 			edits := page.Edits
 			if end := slices.IndexFunc(edits, func(edit *wire.Edit) bool { return edit.Seq > seq }); end >= 0 {
@@ -164,6 +171,13 @@ func getFirstData(page *wire.Page) *[]byte {
 	return &page.Edits[0].Data
 }
 
+// continuesPage reports whether page has the next bytes of partial, which has offset bytes and is nil before the first fragment.
+func continuesPage(partial *wire.Page, offset uint64, page *wire.Page, fragment *wire.Fragment) bool {
+	hasData := (page.Snapshot != nil || len(page.Edits) > 0) && len(*getFirstData(page)) > 0
+	isSameContent := partial == nil || page.SnapshotIndex == partial.SnapshotIndex && page.Seq == partial.Seq
+	return hasData && isSameContent && fragment != nil && fragment.Offset == offset && fragment.TotalBytes <= host.MaxFrameBytes
+}
+
 // queryArchive takes the page that has the fragments so far, or nil.
 func (h *historyRead) queryArchive(partial *wire.Page, deadline time.Duration) {
 	query := &wire.HistoryQuery{Read: h.read, Head: h.head}
@@ -179,11 +193,11 @@ func (h *historyRead) queryArchive(partial *wire.Page, deadline time.Duration) {
 			h.done(response)
 			return
 		}
+		if (partial != nil || fragment != nil) && !continuesPage(partial, query.Offset, page, fragment) {
+			h.done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the archive has changed during the read"))
+			return
+		}
 		if partial != nil {
-			if fragment.GetOffset() != query.Offset || page.SnapshotIndex != partial.SnapshotIndex {
-				h.done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the archive has changed during the read"))
-				return
-			}
 			*getFirstData(page) = append(*getFirstData(partial), *getFirstData(page)...)
 		}
 		if fragment == nil || uint64(len(*getFirstData(page))) >= fragment.TotalBytes {

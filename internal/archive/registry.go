@@ -66,10 +66,6 @@ func (r *Registry) readClusterState() {
 	}
 }
 
-func (r *Registry) isEveryArchiveBlocked() bool {
-	return !slices.ContainsFunc(slices.Collect(maps.Values(r.sets)), func(set *archiverSet) bool { return !set.isBlocked() })
-}
-
 func (r *Registry) readID(residency string) uint64 {
 	if value := r.membership.GetEntry(idKeyPrefix + residency).GetValue(); len(value) == 8 {
 		return max(binary.BigEndian.Uint64(value), pendingArchiveID)

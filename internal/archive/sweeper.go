@@ -87,13 +87,15 @@ func (s *sweeper) sweepBatch() {
 	prefix, now := object.FormatClusterPrefix(s.Membership.ClusterID()), s.wallTimeAtBoot.Add(s.Env.Clock.Now())
 	var expired, erasable []deletion
 	var nextCursor string
-	var err error
+	var err, verificationErr error
 	s.Env.RunBlocking(func() {
 		documentCount := 0
 		err = history.ScanDocuments(s.bucket.store, prefix, string(cursor), func(listing *history.Listing) bool {
 			if names := listing.ListErasable(now.Add(-s.config.DeletedRetention).UnixMilli()); len(names) > 0 {
 				erasable = append(erasable, deletion{listing, names})
-			} else if names := listing.ListExpired(now.Add(-s.config.HistoryRetention).UnixMilli()); len(names) > 0 {
+			} else if names, readErr := listing.ListExpired(now.Add(-s.config.HistoryRetention).UnixMilli()); readErr != nil {
+				verificationErr = readErr
+			} else if len(names) > 0 {
 				expired = append(expired, deletion{listing, names})
 			}
 			if documentCount++; documentCount == sweepBatchSize {
@@ -106,6 +108,10 @@ func (s *sweeper) sweepBatch() {
 			s.reportFailure(err)
 			s.schedulePass(min(s.interval, maxBootDelay))
 			return
+		}
+		if verificationErr != nil {
+			s.statistics.StoreErrorCount++
+			s.Env.Logger.Warn("a document keeps its expired objects, because one that replaces them cannot be read", "error", verificationErr)
 		}
 		// A revival may have superseded a deletion, so the home shard has the last word on the only copy.
 		host.RunForEach(erasable, func(candidate deletion, finish func()) {

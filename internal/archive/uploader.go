@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,13 +24,9 @@ const (
 	// maxUploadCount bounds the documents whose uploads are in progress. Backfill starts only below maxBackfillCount.
 	maxUploadCount, maxBackfillCount = 32, 8
 	stepCost                         = 100 * time.Microsecond
-	// The whole log is uploaded again after minRewriteCount segments and one for each rewriteBytes of the
+	// The log after the snapshot is uploaded again after minRewriteCount segments and one for each rewriteBytes of the
 	// document, so that a read needs few objects however slowly the document has grown.
 	minRewriteCount, rewriteBytes = 256, 128 << 10
-	// maxFinalBytes bounds the memory of the uploads of deleted documents, and maxFinalDocumentBytes that of one.
-	maxFinalBytes, maxFinalDocumentBytes = 32 << 20, 8 << 20
-	// maxDeletionDelay bounds how long a deletion waits for an upload.
-	maxDeletionDelay = 2 * time.Second
 )
 
 // Uploader does the archive's duty for the documents that the node owns.
@@ -37,12 +34,14 @@ type Uploader struct {
 	env        *host.Environment
 	duties     *duty.Scheduler
 	registry   *Registry
-	tombstones *tombstoneQueue
 	statistics *Statistics
+	// minRewriteCount is Config.MinRewriteCount.
+	minRewriteCount uint64
 
 	waiting, waitingBackfill []waitingUpload
 	runningCount             int
-	finalBytes               int
+	// holdCounts has the number of deletions for which each replica refuses changes.
+	holdCounts map[*replication.Replica]int
 }
 
 type waitingUpload struct {
@@ -93,52 +92,6 @@ func (u *Uploader) startUploads(queue *[]waitingUpload, maxRunningCount int) {
 		started := &upload{Task: task, uploader: u, archivers: u.getArchivers(task.Replica), archiveID: next.archiveID, term: task.Replica.Term(), done: next.done}
 		started.scheduleStep(started.start)
 	}
-}
-
-// PrepareDeletion calls done once HandleDeletion has room for what the archive lacks of split, or after maxDeletionDelay.
-func (u *Uploader) PrepareDeletion(replica *replication.Replica, split *document.Split, done func()) {
-	mark := u.duties.FindMark(replica, wire.Duty_DUTY_ARCHIVE)
-	if mark == nil || u.getArchivers(replica).isBlocked() || int(split.CountBytesAfter(mark)) <= min(maxFinalDocumentBytes, maxFinalBytes-u.finalBytes)/2 {
-		done()
-		return
-	}
-	isWaiting := true
-	timer := u.env.Clock.AfterFunc(maxDeletionDelay, func() {
-		isWaiting = false
-		done()
-	})
-	u.duties.RunNow(replica, wire.Duty_DUTY_ARCHIVE, func(*wire.DutyMark) {
-		if isWaiting {
-			timer.RunWithin(0)
-		}
-	})
-}
-
-// HandleDeletion uploads the last changes of a document before its replicas are erased, so that an operator can undo a mistake.
-// The erasure does not wait for the archive. So the tombstone names the last change, and a restore reports it if that is missing.
-func (u *Uploader) HandleDeletion(replica *replication.Replica) {
-	mark := u.duties.FindMark(replica, wire.Duty_DUTY_ARCHIVE)
-	split, _ := replica.StateMachine().(*document.Split)
-	if mark == nil || split.IsCovered(mark) || split.IsRestoring() {
-		return
-	}
-	tombstone := u.tombstones.newName(replica.Configuration())
-	tombstone.LastIndex, tombstone.LastSeq = split.ChangedIndex(), split.Seq()
-	if u.tombstones.addTombstone(replica.Key(), tombstone); u.getArchivers(replica).isBlocked() {
-		return
-	}
-	firstIndex, lastIndex := replica.AppliedRange()
-	if historyID, _ := replica.History(); mark.HistoryId == historyID {
-		firstIndex = max(firstIndex, mark.Index+1)
-	}
-	replica.TryRead(func() {
-		for documentBytes := 0; firstIndex <= lastIndex && documentBytes < maxFinalDocumentBytes && u.finalBytes < maxFinalBytes; {
-			call := u.readSegment(replica, split, firstIndex, lastIndex)
-			sizeBytes := call.SizeVT()
-			firstIndex, documentBytes, u.finalBytes = call.Name.LastIndex+1, documentBytes+sizeBytes, u.finalBytes+sizeBytes
-			u.getArchivers(replica).uploadObject(call, func(bool) { u.finalBytes -= sizeBytes })
-		}
-	})
 }
 
 func (u *Uploader) newCall(replica *replication.Replica, kind wire.ObjectKind) *wire.ArchiveCall {
@@ -250,8 +203,9 @@ func (p *upload) plan() (needsBase bool) {
 		p.uploader.env.Logger.Error("the history of a document has a gap, because a snapshot had to free the disk space of edits that the archive lacked",
 			"document", location.DocumentID(p.Replica.Key()), "after_seq", p.progress.Seq)
 		return true
-	case uint64(p.progress.SegmentCount) >= minRewriteCount+split.SizeBytes()/rewriteBytes:
-		p.progress.SegmentCount = 0
+	case uint64(p.progress.SegmentCount) >= cmp.Or(p.uploader.minRewriteCount, minRewriteCount)+split.SizeBytes()/rewriteBytes:
+		// The log may have lost replaced snapshots, so the objects that have those must stay in use.
+		p.progress.SegmentCount, p.nextIndex = 0, min(previous.Index, max(firstIndex-1, split.SnapshotIndex()))+1
 		return isCompacted
 	default:
 		p.nextIndex = previous.Index + 1
@@ -282,8 +236,8 @@ func (p *upload) sendValues() {
 	// The expiry keeps the objects from FirstIndex on, which must include those of the values.
 	name.FirstIndex = max(object.FirstLogIndex, min(name.FirstIndex, p.Split.GetFirstNeededIndex()))
 	name.LastIndex, name.LastSeq, name.TimeMs = p.mark.Index, p.Split.Seq(), p.Split.TimeMs()
-	if len(p.progress.Ancestors) > 0 && p.progress.BaseIndex == 0 {
-		name.TimeMs = max(name.TimeMs, p.mark.PendingSinceMs) // The parent history was in force until about now.
+	if name.Generation > 0 && p.progress.BaseIndex == 0 {
+		name.TimeMs = max(name.TimeMs, p.mark.PendingSinceMs) // Nothing proves that the previous history had ended before now.
 	}
 	baseBytes := p.base.SizeVT() + maxObjectBytes*len(p.base.Object.EarlierValues)
 	p.progress.BaseIndex, p.progress.NextBaseBytes = p.mark.Index, p.mark.LoggedBytes+uint64(baseBytes)
@@ -296,7 +250,7 @@ func (p *upload) sendSegments() {
 		return
 	}
 	call := p.uploader.readSegment(p.Replica, p.Split, p.nextIndex, p.mark.Index)
-	p.nextIndex = call.Name.LastIndex + 1
+	p.nextIndex, call.Object.Ancestors = call.Name.LastIndex+1, p.progress.Ancestors
 	p.progress.SegmentCount++
 	p.sendObject(call, func() {
 		switch {

@@ -39,9 +39,11 @@ type bulkOutcome struct {
 	Part                string `json:"part,omitempty"`
 	MissingWindowsCount uint64 `json:"missing_windows_count,omitempty"`
 	// These are for a restore from the archive.
-	ClusterIDs   []string `json:"cluster_ids,omitempty"`
-	PresentCount uint64   `json:"present_count,omitempty"`
-	DeletedCount uint64   `json:"deleted_count,omitempty"`
+	ClusterIDs     []string `json:"cluster_ids,omitempty"`
+	PresentCount   uint64   `json:"present_count,omitempty"`
+	DeletedCount   uint64   `json:"deleted_count,omitempty"`
+	OwnerlessCount uint64   `json:"ownerless_count,omitempty"`
+	LastChangeAt   string   `json:"last_change_at,omitempty"`
 }
 
 func addBulkFlags(command *cobra.Command) *bulkFlags {

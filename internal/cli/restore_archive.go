@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -89,11 +90,19 @@ func (f *archiveFlags) runRestore(command *cobra.Command, flags *bulkFlags, opti
 	}
 	outcome := bulkOutcome{
 		DocumentCount: cluster.Progress.DocumentCount.Load(), FailureCount: cluster.Progress.FailureCount.Load(), Failures: cluster.ListFailures(),
-		PresentCount: restored.PresentCount.Load(), DeletedCount: restored.DeletedCount.Load(),
+		PresentCount: restored.PresentCount.Load(), DeletedCount: restored.DeletedCount.Load(), OwnerlessCount: restored.OwnerlessCount.Load(),
+	}
+	var details string
+	if timeMs := restored.LastChangeMs.Load(); timeMs != 0 {
+		outcome.LastChangeAt = time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano)
+		details = fmt.Sprintf(" Their last change is from %s.", outcome.LastChangeAt)
+	}
+	if outcome.OwnerlessCount > 0 {
+		details += fmt.Sprintf(" %d had no owner that could upload its last changes.", outcome.OwnerlessCount)
 	}
 	for _, clusterID := range restored.ClusterIDs {
 		outcome.ClusterIDs = append(outcome.ClusterIDs, fmt.Sprintf("%016x", clusterID))
 	}
-	return flags.printOutcome(command, outcome, fmt.Sprintf("Restored and verified %d documents from the archive of cluster %s; %s.",
-		outcome.DocumentCount, strings.Join(outcome.ClusterIDs, " and "), describeSkipped(nil)))
+	return flags.printOutcome(command, outcome, fmt.Sprintf("Restored and verified %d documents from the archive of cluster %s; %s.%s",
+		outcome.DocumentCount, strings.Join(outcome.ClusterIDs, " and "), describeSkipped(nil), details))
 }

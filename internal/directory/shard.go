@@ -22,6 +22,8 @@ const (
 	reregisteredPrefix = "u"
 	// stopPrefix and a node's name hold its last wire.StopRegistration.
 	stopPrefix = "b"
+	// deletionMarkPrefix and a name hold a wire.DeletionMark.
+	deletionMarkPrefix = "m"
 	// summaries.go describes these.
 	summaryPrefix, changePrefix, segmentChangePrefix = "s", "c", "t"
 )
@@ -48,6 +50,9 @@ type Shard struct {
 	proposedCount, appliedCount int
 	// unappliedCounts has the number of the proposals in the log that may change each key, if that is positive.
 	unappliedCounts map[string]int
+	// observeDeletion is nil except at the owner, and hasNewDeletion says that it is due.
+	observeDeletion func()
+	hasNewDeletion  bool
 }
 
 type proposal struct {
@@ -179,6 +184,10 @@ func (s *Shard) Apply(entry *wire.Entry) {
 
 // NotifyApplied implements replication.StateMachine.
 func (s *Shard) NotifyApplied() {
+	if s.hasNewDeletion && s.observeDeletion != nil {
+		s.hasNewDeletion = false
+		s.observeDeletion()
+	}
 	for s.appliedCount > 0 {
 		applied := s.proposals[0]
 		s.proposals[0], s.proposals = nil, s.proposals[1:]
@@ -205,6 +214,9 @@ func (s *Shard) applyCommand(command *wire.ShardCommand) (registered *wire.Recor
 		} else {
 			s.applyLegacyUpdate(update)
 		}
+	}
+	if mark := command.DeletionMark; mark != nil {
+		s.replica.Values().Set(deletionMarkPrefix+mark.Name, disk.Encode(mark))
 	}
 	if command.Stop != nil {
 		s.applyStop(command.Stop)

@@ -76,6 +76,7 @@ func (s *Shard) storeSummary(summary *wire.Summary, previousPosition uint64) {
 		}
 		values.Set(makeChangeName(index, s.applying.position, documentID), nil)
 	}
+	s.hasNewDeletion = s.hasNewDeletion || summary.Deleted
 	stored := summary.CloneVT()
 	stored.DocumentId, stored.Position = "", s.applying.position
 	values.Set(summaryPrefix+documentID, disk.Encode(stored))

@@ -41,7 +41,8 @@ func writeSegment(store host.ObjectStore, number uint64) error {
 	if err != nil {
 		return err
 	}
-	return store.PutObject(object.FormatDocumentPrefix(clusterID, documentID)+object.FormatName(name), object.Encode(content))
+	key := object.FormatDocumentPrefix(clusterID, documentID) + object.FormatName(name)
+	return store.PutObject(key, object.Encode(key, content))
 }
 
 func BenchmarkYearOfEdits(b *testing.B) {

@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/wire"
@@ -12,13 +11,8 @@ import (
 // may overlap, because two owners have uploaded the same entries, or leave a gap.
 type chain []*wire.ObjectName
 
-func (l *Listing) buildChain(historyID uint64, ancestors []*wire.Ancestor) (selected chain) {
-	segments := l.selectNames(func(name *wire.ObjectName) bool {
-		isInherited := slices.ContainsFunc(ancestors, func(ancestor *wire.Ancestor) bool {
-			return ancestor.HistoryId == name.HistoryId && name.LastIndex <= ancestor.LastIndex
-		})
-		return name.Kind == wire.ObjectKind_OBJECT_KIND_SEGMENT && (name.HistoryId == historyID || isInherited)
-	})
+// buildChain sorts segments by their first index.
+func buildChain(segments []*wire.ObjectName) (selected chain) {
 	slices.SortStableFunc(segments, func(a, b *wire.ObjectName) int {
 		return cmp.Or(cmp.Compare(a.FirstIndex, b.FirstIndex), cmp.Compare(b.LastIndex, a.LastIndex))
 	})
@@ -59,41 +53,35 @@ func (c chain) findEdit(seq uint64) int {
 	return slices.IndexFunc(c, func(segment *wire.ObjectName) bool { return segment.PreviousSeq < seq && seq <= segment.LastSeq })
 }
 
-// loggedCommand is a decoded log entry.
-type loggedCommand struct {
-	*wire.DocumentCommand
-	index uint64
+// listRuns divides c at its gaps.
+func (c chain) listRuns() (runs []chain) {
+	for len(c) > 0 {
+		run := c.findRun(c[0].FirstIndex)
+		runs, c = append(runs, run), c[len(run):]
+	}
+	return runs
 }
 
-// segmentCache reads each segment of one request once.
-type segmentCache struct {
-	listing  *Listing
-	commands map[*wire.ObjectName][]loggedCommand
+// resolveRange returns the segments with every log index from firstIndex to lastIndex, or nil if the archive has a gap there.
+// It is the only proof of coverage, for reads, lists of versions, restores and the expiry.
+func (c chain) resolveRange(firstIndex, lastIndex uint64) chain {
+	run := c.findRun(firstIndex)
+	if end := slices.IndexFunc(run, func(segment *wire.ObjectName) bool { return segment.LastIndex >= lastIndex }); end >= 0 {
+		return run[:end+1]
+	}
+	return nil
 }
 
-// readCommands returns the commands of segments in order, without the repeated ones.
-func (c *segmentCache) readCommands(segments ...*wire.ObjectName) (commands []loggedCommand, err error) {
-	missing := slices.DeleteFunc(slices.Clone(segments), func(segment *wire.ObjectName) bool { return c.commands[segment] != nil })
-	objects, err := c.listing.readObjects(missing)
-	if err != nil {
-		return nil, err
+// resolveEdits is resolveRange for the edits after the seq after, up to endSeq.
+func (c chain) resolveEdits(after, endSeq uint64) chain {
+	first, last := c.findEdit(after+1), c.findEdit(endSeq)
+	if first < 0 || last < first {
+		return nil
 	}
-	for index, content := range objects {
-		decoded := make([]loggedCommand, len(content.Entries))
-		for offset, entry := range content.Entries {
-			decoded[offset] = loggedCommand{&wire.DocumentCommand{}, entry.Index}
-			if err := decoded[offset].UnmarshalVT(entry.Data); err != nil {
-				return nil, fmt.Errorf("log entry %d is malformed: %w", entry.Index, err)
-			}
-		}
-		c.commands[missing[index]] = decoded
-	}
-	for _, segment := range segments {
-		for _, command := range c.commands[segment] {
-			if len(commands) == 0 || command.index > commands[len(commands)-1].index {
-				commands = append(commands, command)
-			}
-		}
-	}
-	return commands, nil
+	return c[first:].resolveRange(c[first].FirstIndex, c[last].LastIndex)
+}
+
+// selectEdits omits the segments without an edit, such as the parts of a large snapshot.
+func (c chain) selectEdits() chain {
+	return selectNames(c, func(segment *wire.ObjectName) bool { return segment.PreviousSeq < segment.LastSeq })
 }

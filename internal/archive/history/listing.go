@@ -4,7 +4,6 @@
 package history
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,11 +20,18 @@ type Listing struct {
 	names      []*wire.ObjectName
 	// storedAt has an element for each of names.
 	storedAt []host.StoredAtFunc
+	// head is nil unless SetHead was called.
+	head *wire.ObjectName
+}
+
+// NewListing returns a listing without names.
+func NewListing(store host.ObjectStore, clusterID uint64, documentID string) *Listing {
+	return &Listing{store: store, ClusterID: clusterID, DocumentID: documentID}
 }
 
 // ListDocument returns a listing without names if the archive lacks the document.
 func ListDocument(store host.ObjectStore, clusterID uint64, documentID string) (*Listing, error) {
-	listing := &Listing{store: store, ClusterID: clusterID, DocumentID: documentID}
+	listing := NewListing(store, clusterID, documentID)
 	return listing, ScanDocuments(store, listing.GetPrefix(), "", func(found *Listing) bool {
 		listing.names, listing.storedAt = found.names, found.storedAt
 		return true
@@ -46,7 +52,7 @@ func ScanDocuments(store host.ObjectStore, prefix, afterKey string, visit func(*
 			}
 		}
 		if current == nil {
-			current = &Listing{store: store, ClusterID: object.ParseClusterID(key), DocumentID: documentID}
+			current = NewListing(store, object.ParseClusterID(key), documentID)
 		}
 		current.names, current.storedAt = append(current.names, name), append(current.storedAt, getStoredAt)
 		return true
@@ -86,6 +92,9 @@ func (l *Listing) CountObjects() int {
 	return len(l.names)
 }
 
+// IsEmpty reports whether neither an object nor the head tells of the document. l may be nil.
+func (l *Listing) IsEmpty() bool { return l == nil || len(l.names) == 0 && l.head == nil }
+
 func (l *Listing) formatKeys(names []*wire.ObjectName) []string {
 	prefix, keys := l.GetPrefix(), make([]string, len(names))
 	for index, name := range names {
@@ -100,6 +109,9 @@ func (l *Listing) DeleteObjects(names []*wire.ObjectName) error {
 }
 
 func (l *Listing) readObjects(names []*wire.ObjectName) ([]*wire.ArchiveObject, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
 	keys := l.formatKeys(names)
 	stored, err := l.store.GetObjects(keys)
 	if err != nil {
@@ -107,76 +119,77 @@ func (l *Listing) readObjects(names []*wire.ObjectName) ([]*wire.ArchiveObject, 
 	}
 	objects := make([]*wire.ArchiveObject, len(keys))
 	for index, data := range stored {
-		if objects[index], err = object.Decode(data); err != nil {
-			return nil, fmt.Errorf("object %s is damaged: %w", keys[index], err)
+		if objects[index], err = object.Decode(keys[index], data); err != nil {
+			return nil, l.describeDamage(names[index], err)
 		}
 	}
 	return objects, nil
 }
 
-func (l *Listing) selectNames(isSelected func(*wire.ObjectName) bool) (names []*wire.ObjectName) {
-	for _, name := range l.names {
+func (l *Listing) describeDamage(name *wire.ObjectName, cause error) error {
+	return fmt.Errorf("object %s%s is damaged: %w", l.GetPrefix(), object.FormatName(name), cause)
+}
+
+func selectNames(names []*wire.ObjectName, isSelected func(*wire.ObjectName) bool) (selected []*wire.ObjectName) {
+	for _, name := range names {
 		if isSelected(name) {
-			names = append(names, name)
+			selected = append(selected, name)
 		}
 	}
-	return names
+	return selected
 }
 
-// timeline has the objects of one history.
-type timeline struct {
-	generation, historyID uint64
-	timeMs                int64
-	chain                 chain
-	// bases is in log order, and omits those whose segments are missing.
-	bases []*wire.ObjectName
-}
-
-// listTimelines returns the document's histories, newest first.
-func (l *Listing) listTimelines() (timelines []*timeline) {
-	for _, name := range l.names {
-		if name.Kind == wire.ObjectKind_OBJECT_KIND_SEGMENT && !slices.ContainsFunc(timelines, func(t *timeline) bool { return t.historyID == name.HistoryId }) {
-			timelines = append(timelines, l.buildTimeline(name.Generation, name.HistoryId))
-		}
-	}
-	slices.SortFunc(timelines, func(a, b *timeline) int {
-		return cmp.Or(cmp.Compare(b.generation, a.generation), cmp.Compare(b.timeMs, a.timeMs), cmp.Compare(b.historyID, a.historyID))
-	})
-	return timelines
-}
-
-func (l *Listing) buildTimeline(generation, historyID uint64) *timeline {
-	t := &timeline{generation: generation, historyID: historyID, chain: l.buildChain(historyID, nil)}
-	for _, segment := range t.chain {
-		t.timeMs = max(t.timeMs, segment.TimeMs)
-	}
-	t.bases = l.selectNames(func(name *wire.ObjectName) bool {
-		return name.Kind == wire.ObjectKind_OBJECT_KIND_BASE && name.HistoryId == historyID && t.chain.findRun(name.FirstIndex).getLastIndex() >= name.LastIndex
-	})
-	slices.SortFunc(t.bases, func(a, b *wire.ObjectName) int { return cmp.Compare(a.LastIndex, b.LastIndex) })
-	return t
-}
-
-// findBase returns the last base from at most timeMs, or nil.
-func (t *timeline) findBase(timeMs int64) *wire.ObjectName {
-	for _, base := range slices.Backward(t.bases) {
-		if base.TimeMs <= timeMs {
-			return base
-		}
-	}
-	return nil
-}
+// SetHead adds what the document's own cluster knows: the history, log index and seq of its last change. The kind of head is that of
+// a tombstone if the document is deleted, and otherwise that of a segment.
+func (l *Listing) SetHead(head *wire.ObjectName) { l.head = head }
 
 // findTombstone returns the first tombstone, or nil unless that is of the document's newest generation.
 func (l *Listing) findTombstone() (first *wire.ObjectName) {
+	names := l.names
+	if l.head != nil {
+		names = []*wire.ObjectName{l.head}
+	}
 	var generation uint64
-	for _, name := range l.names {
+	for _, name := range names {
 		generation = max(generation, name.Generation)
 	}
-	for _, name := range l.names {
+	for _, name := range names {
 		if name.Kind == wire.ObjectKind_OBJECT_KIND_TOMBSTONE && name.Generation == generation && (first == nil || name.TimeMs < first.TimeMs) {
 			first = name
 		}
 	}
 	return first
+}
+
+// IsDeleted reports whether the document was deleted by timeMs. l may be nil.
+func (l *Listing) IsDeleted(timeMs int64) bool {
+	if l == nil {
+		return false
+	}
+	// Release 0.4.0 dated a tombstone by any replica's clock, which may be behind that of the last change.
+	isFollowed := timeMs != Latest && slices.ContainsFunc(l.names, func(name *wire.ObjectName) bool {
+		return name.Kind == wire.ObjectKind_OBJECT_KIND_SEGMENT && name.TimeMs >= timeMs
+	})
+	tombstone := l.findTombstone()
+	return tombstone != nil && tombstone.TimeMs <= timeMs && !isFollowed
+}
+
+// ReadTombstone verifies the object on which IsDeleted relies, and returns the document's residency. Release 0.4.0 did not record that.
+func (l *Listing) ReadTombstone() (residency string, err error) {
+	tombstone := l.findTombstone()
+	if tombstone == l.head {
+		return "", nil
+	}
+	objects, err := l.readObjects([]*wire.ObjectName{tombstone})
+	if err != nil {
+		return "", err
+	}
+	return objects[0].Residency, nil
+}
+
+// HasLaterChange reports whether a segment or a tombstone follows timeMs. l may be nil.
+func (l *Listing) HasLaterChange(timeMs int64) bool {
+	return l != nil && slices.ContainsFunc(l.names, func(name *wire.ObjectName) bool {
+		return name.TimeMs > timeMs && name.Kind != wire.ObjectKind_OBJECT_KIND_BASE
+	})
 }

@@ -67,12 +67,13 @@ func (r *reader) listVersions() (versions []*wire.Version, hasMore bool, err err
 	}
 	endSeq := min(list.before, head.Seq)
 	for _, run := range slices.Backward(r.chain.listRuns()) {
-		minSeq := run.getMinReadableSeq()
-		run = slices.DeleteFunc(slices.Clone(run), func(segment *wire.ObjectName) bool {
-			return segment.PreviousSeq >= endSeq || segment.LastSeq < minSeq || segment.PreviousSeq == segment.LastSeq
-		})
+		minSeq, err := r.findMinReadableSeq(run)
+		if err != nil {
+			return nil, false, err
+		}
+		run = selectNames(run.selectEdits(), func(segment *wire.ObjectName) bool { return segment.PreviousSeq < endSeq && segment.LastSeq >= minSeq })
 		for count := 1; len(run) > 0; count = min(2*count, maxBatchCount) {
-			clear(r.commands)
+			clear(r.contents)
 			start := max(0, len(run)-count)
 			commands, err := r.readCommands(run[start:]...)
 			if run = run[:start]; err != nil {
@@ -93,24 +94,34 @@ func (r *reader) listVersions() (versions []*wire.Version, hasMore bool, err err
 	return list.versions, false, nil
 }
 
-// listRuns divides c at its gaps.
-func (c chain) listRuns() (runs []chain) {
-	for len(c) > 0 {
-		run := c.findRun(c[0].FirstIndex)
-		runs, c = append(runs, run), c[len(run):]
+// findMinReadableSeq returns the seq from which a read gets every version in run, which has no gap.
+func (r *reader) findMinReadableSeq(run chain) (uint64, error) {
+	if run[0].FirstIndex <= object.FirstLogIndex {
+		return 0, nil
 	}
-	return runs
-}
-
-// getMinReadableSeq returns a seq from which the content of a run without a gap is complete.
-func (c chain) getMinReadableSeq() uint64 {
-	if c[0].FirstIndex <= object.FirstLogIndex || c[0].PreviousSeq == 0 {
-		return 0
+	if index, err := r.findEditIndex(1); err != nil || run[0].FirstIndex <= index && index <= run.getLastIndex() {
+		return 0, err
 	}
-	for _, segment := range c {
-		if segment.SnapshotSeq >= c[0].PreviousSeq {
-			return segment.SnapshotSeq
+	firstSeq, minSeq := run[0].PreviousSeq, run[len(run)-1].LastSeq+1
+	var minIndex uint64
+	for _, segment := range r.segments {
+		if segment.SnapshotSeq < max(1, firstSeq) || minIndex != 0 && segment.FirstIndex > minIndex {
+			continue
+		}
+		commands, err := r.readCommands(segment)
+		if err != nil {
+			return 0, err
+		}
+		for _, command := range commands {
+			if seq := command.Snapshot.GetSeq(); seq < max(1, firstSeq) || minIndex != 0 && seq >= minSeq {
+				continue
+			}
+			if hasParts, err := r.hasParts(command); err != nil {
+				return 0, err
+			} else if hasParts {
+				minSeq, minIndex = command.Snapshot.Seq, command.Entry.Index
+			}
 		}
 	}
-	return c[len(c)-1].LastSeq + 1
+	return minSeq, nil
 }

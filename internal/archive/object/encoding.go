@@ -8,7 +8,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -33,13 +32,14 @@ var (
 	})
 )
 
-// Encode returns the stored form of content.
-func Encode(content *wire.ArchiveObject) []byte {
-	return getEncoder().EncodeAll(disk.Encode(content), []byte(magicLine))
+// Encode returns the stored form of content, which is valid only at key.
+func Encode(key string, content *wire.ArchiveObject) []byte {
+	// Concatenated messages decode as one.
+	return getEncoder().EncodeAll(append(disk.Encode(content), disk.Encode(&wire.ArchiveObject{Key: key})...), []byte(magicLine))
 }
 
-// Decode parses and verifies a stored object.
-func Decode(data []byte) (*wire.ArchiveObject, error) {
+// Decode parses and verifies the object that is stored at key.
+func Decode(key string, data []byte) (*wire.ArchiveObject, error) {
 	frame, hasMagic := bytes.CutPrefix(data, []byte(magicLine))
 	if !hasMagic || len(frame) == 0 {
 		return nil, errors.New("it is not an object of archive format 1")
@@ -49,25 +49,11 @@ func Decode(data []byte) (*wire.ArchiveObject, error) {
 		return nil, err
 	}
 	content := &wire.ArchiveObject{}
-	return content, content.UnmarshalVT(encoded)
-}
-
-// DescribeSegment returns name with the seqs and times of entries, unless there are none.
-func DescribeSegment(name *wire.ObjectName, entries []*wire.Entry) (*wire.ObjectName, error) {
-	name = name.CloneVT()
-	for index, entry := range entries {
-		command := &wire.DocumentCommand{}
-		if err := command.UnmarshalVT(entry.Data); err != nil {
-			return nil, fmt.Errorf("log entry %d is malformed: %w", entry.Index, err)
-		}
-		if index == 0 {
-			name.PreviousSeq, name.TimeMs = command.PreviousSeq, 0
-		}
-		name.LastSeq, name.TimeMs = command.PreviousSeq+uint64(len(command.Edits)), max(name.TimeMs, document.GetCommandTime(command))
-		name.SnapshotSeq = max(name.SnapshotSeq, command.Snapshot.GetSeq())
-		if count := len(command.Edits); count > 0 {
-			name.EditTimeMs = command.Edits[count-1].TimeMs
-		}
+	if err := content.UnmarshalVT(encoded); err != nil {
+		return nil, err
 	}
-	return name, nil
+	if content.Key != "" && content.Key != key {
+		return nil, fmt.Errorf("it was written for the key %q", content.Key)
+	}
+	return content, nil
 }

@@ -5,12 +5,15 @@
 package object
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -29,6 +32,21 @@ var extensions = []string{
 
 // FormatClusterPrefix returns the start of every key of a cluster.
 func FormatClusterPrefix(clusterID uint64) string { return fmt.Sprintf("%016x/", clusterID) }
+
+// MarkerPrefix follows the cluster's prefix in the key of a marker. No document's key has a period there.
+const MarkerPrefix = "marker."
+
+// FormatMarkerPrefix returns the key of a marker without the archive's ID, which ends it.
+func FormatMarkerPrefix(clusterID uint64, residency string) string {
+	return FormatClusterPrefix(clusterID) + MarkerPrefix + residency + "."
+}
+
+// ParseMarkerKey returns the residency of the marker at key.
+func ParseMarkerKey(key string) (residency string, isMarker bool) {
+	rest, hasPrefix := strings.CutPrefix(key, FormatClusterPrefix(ParseClusterID(key))+MarkerPrefix)
+	end := strings.LastIndexByte(rest, '.')
+	return rest[:max(0, end)], hasPrefix && end >= 0
+}
 
 // FormatIDPrefix returns the start of the keys of the documents whose IDs start with idPrefix. It escapes everything
 // that a file system or a server might interpret, and capitals, which some file systems do not distinguish.
@@ -91,7 +109,7 @@ func parseName(text string) *wire.ObjectName {
 		Kind: wire.ObjectKind(kind), Generation: numbers[0], HistoryId: numbers[1], FirstIndex: numbers[2], LastIndex: numbers[3],
 		TimeMs: int64(numbers[4]), PreviousSeq: numbers[5], LastSeq: numbers[6], SnapshotSeq: numbers[7], EditTimeMs: int64(numbers[8]), UploadId: numbers[9],
 	}
-	if FormatName(name) != text {
+	if FormatName(name) != text || name.FirstIndex > name.LastIndex || name.LastIndex > math.MaxInt64 || name.PreviousSeq > name.LastSeq {
 		return nil
 	}
 	return name
@@ -119,4 +137,13 @@ func ParseKey(key string) (documentID string, name *wire.ObjectName) {
 		return "", nil
 	}
 	return documentID, parseName(text)
+}
+
+// NewTombstoneName returns the name for the configuration of a deleted document. It has a time only if that has a wire.Deletion.
+func NewTombstoneName(configuration *wire.Configuration) *wire.ObjectName {
+	deletion := configuration.Deletion
+	return &wire.ObjectName{
+		Kind: wire.ObjectKind_OBJECT_KIND_TOMBSTONE, Generation: configuration.Generation, HistoryId: cmp.Or(deletion.GetHistoryId(), location.GetHistoryID(configuration)),
+		TimeMs: deletion.GetTimeMs(), LastIndex: deletion.GetChangedIndex(), LastSeq: deletion.GetSeq(),
+	}
 }

@@ -30,6 +30,7 @@ type verification struct {
 
 // HandleOwnershipStart takes a replica that has become the owner of a home shard.
 func (s *Server) HandleOwnershipStart(replica *replication.Replica) {
+	s.startEarlyDeletions(replica)
 	if replica.Configuration().Generation > 0 {
 		(&verification{Server: s, replica: replica, term: replica.Term(), delay: minVerificationDelay}).schedulePass()
 	}

@@ -58,7 +58,7 @@ const (
 	TableRecoveryMarks Table = 'n'
 	// TableReplicaData maps a storage ID and a suffix to a log entry or a state machine value.
 	TableReplicaData Table = 'r'
-	// TableUnarchivedTombstone maps a deleted document's key to the wire.ObjectName of its tombstone, until the archive has that.
+	// TableUnarchivedTombstone maps a deleted document's key to the wire.ObjectName of its tombstone, until the archive has that. Only release 0.4.0 writes it.
 	TableUnarchivedTombstone Table = 't'
 	// TablePendingUpdates maps an entry's ID to its PendingUpdates, and that ID and an index to a chunk of their bytes.
 	// Release 0.3.0 ignores it.

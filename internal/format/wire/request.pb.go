@@ -1677,8 +1677,10 @@ type HistoryHead struct {
 	IsInLog   bool        `protobuf:"varint,8,opt,name=is_in_log,json=isInLog,proto3" json:"is_in_log,omitempty"`
 	Ancestors []*Ancestor `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Residency string      `protobuf:"bytes,10,opt,name=residency,proto3" json:"residency,omitempty"`
-	// The log index of the last change. Release 0.4.0 omits it.
-	ChangedIndex  uint64 `protobuf:"varint,11,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	// The log indexes of the last change and of the snapshot, and Configuration.generation. Release 0.4.0 omits them.
+	ChangedIndex  uint64  `protobuf:"varint,11,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	SnapshotIndex *uint64 `protobuf:"varint,12,opt,name=snapshot_index,json=snapshotIndex,proto3,oneof" json:"snapshot_index,omitempty"`
+	Generation    uint64  `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1786,6 +1788,20 @@ func (x *HistoryHead) GetResidency() string {
 func (x *HistoryHead) GetChangedIndex() uint64 {
 	if x != nil {
 		return x.ChangedIndex
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetSnapshotIndex() uint64 {
+	if x != nil && x.SnapshotIndex != nil {
+		return *x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -4954,7 +4970,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0elists_versions\x18\x05 \x01(\bR\rlistsVersions\x12\x16\n" +
 	"\x06before\x18\x06 \x01(\x04R\x06beforeB\t\n" +
 	"\a_at_seqB\b\n" +
-	"\x06_limit\"\xd7\x02\n" +
+	"\x06_limit\"\xb6\x03\n" +
 	"\vHistoryHead\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4968,8 +4984,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\tancestors\x18\t \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\x12\x1c\n" +
 	"\tresidency\x18\n" +
 	" \x01(\tR\tresidency\x12#\n" +
-	"\rchanged_index\x18\v \x01(\x04R\fchangedIndexB\t\n" +
-	"\a_at_seq\"P\n" +
+	"\rchanged_index\x18\v \x01(\x04R\fchangedIndex\x12*\n" +
+	"\x0esnapshot_index\x18\f \x01(\x04H\x01R\rsnapshotIndex\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"generation\x18\r \x01(\x04R\n" +
+	"generationB\t\n" +
+	"\a_at_seqB\x11\n" +
+	"\x0f_snapshot_index\"P\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1a\n" +

@@ -511,6 +511,7 @@ func (m *HistoryHead) CloneVT() *HistoryHead {
 	r.IsInLog = m.IsInLog
 	r.Residency = m.Residency
 	r.ChangedIndex = m.ChangedIndex
+	r.Generation = m.Generation
 	if rhs := m.AtSeq; rhs != nil {
 		tmpVal := *rhs
 		r.AtSeq = &tmpVal
@@ -521,6 +522,10 @@ func (m *HistoryHead) CloneVT() *HistoryHead {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Ancestors = tmpContainer
+	}
+	if rhs := m.SnapshotIndex; rhs != nil {
+		tmpVal := *rhs
+		r.SnapshotIndex = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2871,6 +2876,16 @@ func (m *HistoryHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.SnapshotIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SnapshotIndex))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ChangedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedIndex))
@@ -6395,6 +6410,12 @@ func (m *HistoryHead) SizeVT() (n int) {
 	}
 	if m.ChangedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedIndex))
+	}
+	if m.SnapshotIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SnapshotIndex))
+	}
+	if m.Generation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10853,6 +10874,45 @@ func (m *HistoryHead) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SnapshotIndex = &v
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -37,10 +37,13 @@ func (c *cluster) getArchiveConfig(node *wire.Node) archive.Config {
 	return config
 }
 
+func newArchiveConfig(retention time.Duration) archive.Config {
+	return archive.Config{Interval: archiveInterval, HistoryRetention: retention, DeletedRetention: retention}
+}
+
 func newArchivingCluster(t *testing.T, retention time.Duration) *cluster {
 	t.Parallel()
-	config := archive.Config{Interval: archiveInterval, HistoryRetention: retention, DeletedRetention: retention}
-	return startSites(&cluster{t: t, archiveConfig: config}, 2*sitesPerArea, farRTT)
+	return startSites(&cluster{t: t, archiveConfig: newArchiveConfig(retention)}, 2*sitesPerArea, farRTT)
 }
 
 func (c *cluster) getWallTimeMs() int64 {
@@ -528,7 +531,7 @@ func TestRevivedDocumentKeepsItsEarlierHistory(t *testing.T) {
 	c.appendEdits(0, 1, "a", "b")
 	c.writeSnapshot(2, "AB")
 	c.RunFor(time.Minute)
-	beforeMs := c.getWallTimeMs()
+	beforeMs := c.markTime()
 	c.appendEdits(0, 3, "c")
 	c.RunFor(time.Second)
 	c.reviveDocument(c.listHolders()[:2])

@@ -73,6 +73,7 @@ func (w wiring) HandleOwnershipStart(replica *replication.Replica, previous *wir
 		// Earlier releases did not announce a revival.
 		w.directory.AnnounceRevival(replica)
 		w.summaries.HandleOwnershipStart(replica)
+		w.archive.Tombstones.HandleOwnershipStart(replica)
 	} else {
 		w.startDocumentOwnership(replica, cause, previousSite)
 	}
@@ -110,6 +111,7 @@ func (w wiring) HandleOwnershipStop(replica *replication.Replica) {
 	w.migrator.HandleOwnershipStop(replica)
 	if location.IsShardKey(replica.Key()) {
 		w.repairer.HandleShardOwnershipStop(replica)
+		w.archive.Tombstones.HandleOwnershipStop(replica)
 		replica.Unpin()
 		return
 	}
@@ -123,9 +125,6 @@ func (w wiring) HandleOwnerChange(replica *replication.Replica) {
 	if !location.IsShardKey(replica.Key()) {
 		w.maintenance.HandleOwnerChange(replica)
 		w.duties.HandleOwnerChange(replica)
-		if replica.Configuration().Deleted && !replica.IsPublished() {
-			w.archive.Uploader.HandleDeletion(replica)
-		}
 		w.directory.HandleOwnerChange(replica)
 	} else if !replica.IsPublished() && !location.IsMoving(replica.Configuration()) {
 		w.router.PushRecord(replica.Key(), replica.Record())
@@ -146,7 +145,6 @@ func (w wiring) HandleLeaderChange(replica *replication.Replica) { w.migrator.Up
 func (w wiring) HandleRecord(key string, record *wire.Record) {
 	w.router.HandleLocalRecord(key, record)
 	w.repairer.HandleRecord(key)
-	w.archive.HandleRecord(key, record)
 }
 
 // HandleRecoveryDemand implements replication.Handler.

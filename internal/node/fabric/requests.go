@@ -42,6 +42,10 @@ func (w wiring) serveMachine(replica *replication.Replica, from *link.Peer, requ
 			replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{Error: conflict} })
 			return
 		}
+		if failure := w.archive.Uploader.CheckChange(replica); failure != nil && (request.GetAppend() != nil || request.GetSnapshot() != nil) {
+			reply(&wire.Response{Error: failure})
+			return
+		}
 		if machine.NeedsFencing(request) {
 			site := request.GetMove().GetSite()
 			machine.ExecuteFenced(document.Attempt{
@@ -105,9 +109,7 @@ func (w wiring) serveDocument(
 	case *wire.Request_Relocate:
 		w.repairer.RelocateReplica(replica, operation.Relocate, reply)
 	case *wire.Request_Delete:
-		w.archive.Uploader.PrepareDeletion(replica, split, func() {
-			w.migrator.AwaitMoveEnd(replica, func() { w.preemptAndDelete(replica, request.RequestId, reply) })
-		})
+		w.migrator.AwaitMoveEnd(replica, func() { w.preemptAndDelete(replica, split, request, reply) })
 	default:
 		reply(newUnknownOperation())
 	}
@@ -184,15 +186,23 @@ func (w wiring) moveDocument(replica *replication.Replica, split *document.Split
 }
 
 // preemptAndDelete abandons a move in progress, unless the deletion would be refused afterwards.
-func (w wiring) preemptAndDelete(replica *replication.Replica, requestID uint64, reply func(*wire.Response)) {
+func (w wiring) preemptAndDelete(replica *replication.Replica, split *document.Split, request *wire.Request, reply func(*wire.Response)) {
 	if w.directory.CheckOwnReport(replica.Key()) != nil {
-		w.deleteDocument(replica, requestID, reply)
+		w.deleteDocument(replica, split, request.RequestId, reply)
 		return
 	}
-	w.migrator.PreemptMove(replica, func() { w.deleteDocument(replica, requestID, reply) })
+	w.migrator.PreemptMove(replica, func() {
+		w.archive.Uploader.PrepareDeletion(replica, split, request.GetElapsed(), func(failure *wire.Error) {
+			if failure != nil {
+				reply(&wire.Response{Error: failure})
+			} else {
+				w.deleteDocument(replica, split, request.RequestId, reply)
+			}
+		})
+	})
 }
 
-func (w wiring) deleteDocument(replica *replication.Replica, requestID uint64, reply func(*wire.Response)) {
+func (w wiring) deleteDocument(replica *replication.Replica, split *document.Split, requestID uint64, reply func(*wire.Response)) {
 	if !w.migrator.CanMove(replica) {
 		reply(replication.NewRedirect())
 		return
@@ -202,7 +212,7 @@ func (w wiring) deleteDocument(replica *replication.Replica, requestID uint64, r
 		return
 	}
 	replica.ProposeConfiguration(func(next *wire.Configuration) {
-		next.Deleted, next.RequestId, next.Deletion = true, requestID, replica.StateMachine().(*document.Split).DescribeDeletion()
+		next.Deleted, next.RequestId, next.Deletion = true, requestID, split.DescribeDeletion()
 		next.Lineage = w.directory.ExtendLineage(replica.Key(), next)
 	}, func(isApplied bool) {
 		if isApplied {
@@ -266,13 +276,7 @@ func (w wiring) ResolveLoss(key string, known, registered *wire.Record, replacer
 	if replacer.GetRestore().GetIsCopy() {
 		replacer = nil
 	}
-	w.maintenance.ResolveLoss(directory.Loss{Key: key, Registered: registered, Newest: known, RequestID: replacer.GetRequestId()}, replacer,
-		func(record *wire.Record, failure *wire.Error) {
-			if replacer.GetDelete() != nil {
-				w.archive.HandleRecord(key, record) // A lost document has no replica that would archive its tombstone.
-			}
-			done(record, failure)
-		})
+	w.maintenance.ResolveLoss(directory.Loss{Key: key, Registered: registered, Newest: known, RequestID: replacer.GetRequestId()}, replacer, done)
 }
 
 // HandleEditorOpen implements routing.Handler.

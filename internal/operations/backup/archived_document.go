@@ -25,7 +25,10 @@ const maxMergedPartBytes = 512 << 10
 // archivedDocument is a document of the archive, in the form of a backup.
 type archivedDocument struct {
 	*archive.Document
+	// wasRestored is not set for a client's copy.
 	wasRestored bool
+	// timeMs is that of the last change, or 0.
+	timeMs int64
 }
 
 // readArchivedDocument applies the archived commands as a replica does, which rebuilds the client windows.
@@ -42,7 +45,10 @@ func readArchivedDocument(ctx context.Context, listing *history.Listing, timeMs 
 	}()
 	split := replayState(state)
 	if split.IsRestoring() {
-		return result, errors.New("it was being restored at that time")
+		return result, errors.New("the archive has only the first parts of its restore or copy")
+	}
+	if split.SnapshotIndex() != state.SnapshotIndex {
+		return result, errors.New("the archive lacks its snapshot at that time")
 	}
 	source := &Cluster{Call: (&detachedDocument{split: split}).answerRead}
 	listed := &wire.KeyedRecord{Key: location.DocumentKey(listing.DocumentID), Record: &wire.Record{Configuration: &wire.Configuration{}}}
@@ -51,7 +57,7 @@ func readArchivedDocument(ctx context.Context, listing *history.Listing, timeMs 
 		return result, err
 	}
 	copied.Parts = mergeParts(copied.Parts)
-	return archivedDocument{copied, split.WasRestored()}, nil
+	return archivedDocument{copied, split.WasRestored() && !split.WasCopied(), state.TimeMs}, nil
 }
 
 func replayState(state *history.State) *document.Split {

@@ -142,7 +142,7 @@ func (c *Cluster) copyDocument(
 			return attempt.document, err
 		}
 	}
-	return &archive.Document{Id: documentID, Deleted: true}, nil
+	return &archive.Document{Id: documentID, Deleted: true, Residency: listed.Record.Configuration.Residency}, nil
 }
 
 // documentCopy is one attempt to copy a document that is being edited.

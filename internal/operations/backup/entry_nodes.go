@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const connectConcurrency = 32
@@ -74,11 +75,21 @@ func (c *Cluster) sendCall(ctx context.Context, call *wire.MaintenanceCall) (*wi
 	if nodes := c.entryNodes[call.EntrySite]; len(nodes) > 0 {
 		node := &nodes[(location.Position(call.Key)>>32)*uint64(len(nodes))>>32]
 		if direct := node.Load(); direct != nil {
-			if result, err := (*direct)(ctx, call); err == nil {
+			if result, err := callDirectly(ctx, *direct, call); err == nil && result.Response.GetError().GetCode() != wire.ErrorCode_ERROR_CODE_SITE_ISOLATED {
 				return result, nil
 			}
 			node.Store(nil)
 		}
 	}
 	return c.Call(ctx, call)
+}
+
+// callDirectly gives a small write twice the time in which a node must answer, because the node at Cluster.Call can take the step instead.
+func callDirectly(ctx context.Context, direct CallFunc, call *wire.MaintenanceCall) (*wire.MaintenanceResult, error) {
+	if call.GetRequest().GetRead() == nil && call.SizeVT() <= maxSmallDocumentBytes {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, 2*timeouts.Request)
+		defer cancel()
+	}
+	return direct(ctx, call)
 }

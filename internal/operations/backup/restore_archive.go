@@ -43,6 +43,10 @@ type ArchiveOutcome struct {
 	ClusterIDs []uint64
 	// PresentCount documents were in the cluster already, and DeletedCount stay deleted.
 	PresentCount, DeletedCount atomic.Uint64
+	// OwnerlessCount documents of the target had no owner that could upload their last changes.
+	OwnerlessCount atomic.Uint64
+	// LastChangeMs is the Unix time of the last change in any restored document, or 0.
+	LastChangeMs atomic.Int64
 }
 
 type archiveRestore struct {
@@ -54,7 +58,12 @@ type archiveRestore struct {
 	runID   uint64
 	// ownID is the ID of the target and otherID that of another cluster. Either is 0 if it is no source.
 	ownID, otherID uint64
-	nodeMemory     *semaphore.Weighted
+	target         *history.Cluster
+	// replacesOther is set if the target continues the documents of otherID.
+	replacesOther bool
+	// liveDocuments is the result of listLiveDocuments, without the documents that have been visited.
+	liveDocuments map[string]*wire.ObjectName
+	nodeMemory    *semaphore.Weighted
 }
 
 // RestoreArchive is RestoreBackup for the archive. A repetition skips what the cluster has already.
@@ -73,25 +82,36 @@ func (c *Cluster) RestoreArchive(ctx context.Context, source ArchiveSource, opti
 	if err := r.chooseClusters(listed.ClusterId); err != nil {
 		return err
 	}
+	r.recordSource()
+	defer r.recordSource()
+	if r.liveDocuments, err = r.listLiveDocuments(ctx); err != nil {
+		return err
+	}
 	defer c.connectEntryNodes(ctx, listed)()
 	restores, ctx := errgroup.WithContext(ctx)
 	restores.SetLimit(c.Concurrency)
 	objects := semaphore.NewWeighted(maxPendingObjectCount)
 	missingIDs, missingPrefixes := slices.Clone(options.DocumentIDs), slices.Clone(options.Prefixes)
-	scanErr := r.scanDocuments(func(documentID string, own, other *history.Listing) error {
+	visit := func(documentID string, own, other *history.Listing) error {
+		liveTombstone, isLive := r.liveDocuments[documentID]
+		delete(r.liveDocuments, documentID)
 		missingIDs = slices.DeleteFunc(missingIDs, func(id string) bool { return id == documentID })
 		missingPrefixes = slices.DeleteFunc(missingPrefixes, func(prefix string) bool { return auth.PrefixCovers(prefix, documentID) })
-		weight := int64(min(own.CountObjects()+other.CountObjects(), maxDocumentObjectCount))
+		weight := int64(min(max(1, own.CountObjects()+other.CountObjects()), maxDocumentObjectCount))
 		if err := objects.Acquire(ctx, weight); err != nil {
 			return err
 		}
 		restores.Go(func() error {
-			task := documentTask{r, sync.OnceFunc(func() { objects.Release(weight) })}
+			task := documentTask{r, sync.OnceFunc(func() { objects.Release(weight) }), isLive, liveTombstone}
 			defer task.releaseObjects()
 			return c.recordFailure(location.DocumentKey(documentID), task.restoreListed(ctx, documentID, own, other))
 		})
 		return nil
-	})
+	}
+	scanErr := r.scanDocuments(visit)
+	if scanErr == nil {
+		scanErr = r.visitUnarchived(visit)
+	}
 	switch err := restores.Wait(); {
 	case err != nil:
 		return err
@@ -104,28 +124,6 @@ func (c *Cluster) RestoreArchive(ctx context.Context, source ArchiveSource, opti
 	for _, prefix := range missingPrefixes {
 		c.addFailure(fmt.Sprintf("the archive holds no document under %q", prefix))
 	}
-	return nil
-}
-
-func (r *archiveRestore) chooseClusters(targetID uint64) error {
-	clusterIDs, err := history.ListClusters(r.Store)
-	if err != nil {
-		return fmt.Errorf("list the archive: %w", err)
-	}
-	selected := slices.DeleteFunc(slices.Clone(clusterIDs), func(id uint64) bool { return r.ClusterID != 0 && id != r.ClusterID })
-	others := slices.DeleteFunc(slices.Clone(selected), func(id uint64) bool { return id == targetID })
-	switch {
-	case len(clusterIDs) == 0:
-		return errors.New("the archive is empty: check its URL")
-	case len(selected) == 0 || len(others) > 1:
-		return fmt.Errorf("the archive has the clusters %016x, and the target is %016x: choose the source with --cluster-id", clusterIDs, targetID)
-	case len(others) == 1:
-		r.otherID = others[0]
-	}
-	if len(selected) > len(others) {
-		r.ownID = targetID
-	}
-	r.outcome.ClusterIDs = selected
 	return nil
 }
 
@@ -197,69 +195,106 @@ type documentTask struct {
 	*archiveRestore
 	// releaseObjects ends the document's share of maxPendingObjectCount.
 	releaseObjects func()
+	// isLive is set if the document is among liveDocuments, where it has liveTombstone.
+	isLive        bool
+	liveTombstone *wire.ObjectName
 }
 
-// restoreListed takes the document's listings, of which one may be nil.
-func (r documentTask) restoreListed(ctx context.Context, documentID string, own, other *history.Listing) error {
-	if own.IsDeleted(r.TimeMs) || own == nil && other.IsDeleted(r.TimeMs) {
-		return r.restoreTombstone(ctx, documentID)
+// restoreListed takes the document's listings, which may be nil. The other cluster answers only for a time before the target had the document.
+func (r documentTask) restoreListed(ctx context.Context, documentID string, own, other *history.Listing) (err error) {
+	if r.isLive {
+		if own, err = r.addHead(ctx, documentID, own); err != nil {
+			return err
+		}
 	}
-	if other == nil {
-		if isPresent, err := r.checkPresence(ctx, own); isPresent || err != nil {
+	switch {
+	case own.IsEmpty() && other != nil:
+		return r.restoreListing(ctx, other)
+	case own.IsDeleted(r.TimeMs):
+		return r.restoreListing(ctx, own)
+	case other == nil:
+		if isPresent, err := r.skipIfPresent(ctx, own); isPresent || err != nil {
 			return err
 		}
 		return r.restoreListing(ctx, own)
 	}
-	if own != nil {
-		switch archived, err := readArchivedDocument(ctx, own, r.TimeMs); {
-		case errors.Is(err, history.ErrNotCreated), errors.Is(err, history.ErrTooEarly), err == nil && archived.Seq == 0 && !archived.wasRestored:
-		case err != nil:
-			return err
-		case !archived.wasRestored:
-			return fmt.Errorf("the clusters %016x and %016x have different documents with this ID: restore one with --cluster-id and --add-prefix", r.ownID, r.otherID)
-		default:
-			if isPresent, err := r.checkPresence(ctx, own); isPresent || err != nil {
-				return err
-			}
-			return r.writeDocument(ctx, archived.Document)
+	archived, err := readArchivedDocument(ctx, own, r.TimeMs)
+	isBeforeOwn := errors.Is(err, history.ErrNotCreated) ||
+		(errors.Is(err, history.ErrTooEarly) || errors.Is(err, history.ErrNoContent)) && other.HasLaterChange(r.TimeMs) ||
+		errors.Is(err, history.ErrNoContent) && other.IsDeleted(r.TimeMs) && own.IsDeleted(history.Latest)
+	switch {
+	case isBeforeOwn, err == nil && archived.Seq == 0 && !archived.wasRestored:
+		return r.restoreListing(ctx, other)
+	case err != nil:
+		// An upload of the target may be in progress. A restore changes no document that is present, and reports one with other content.
+		if condition, _ := r.findCondition(ctx, own); condition == conditionPresent {
+			return r.restoreListing(ctx, other)
 		}
+		return err
+	case !archived.wasRestored:
+		return fmt.Errorf("the clusters %016x and %016x have different documents with this ID: restore one with --cluster-id and --add-prefix", r.ownID, r.otherID)
 	}
-	if other.IsDeleted(r.TimeMs) {
-		return r.restoreTombstone(ctx, documentID)
+	if isPresent, err := r.skipIfPresent(ctx, own); isPresent || err != nil {
+		return err
 	}
-	return r.restoreListing(ctx, other)
+	return r.writeDocument(ctx, archived)
 }
 
-// checkPresence reports whether the cluster has the document of its own listing, in which case it has at least the archive's latest state.
-func (r documentTask) checkPresence(ctx context.Context, own *history.Listing) (bool, error) {
+// condition is what the target has under the ID of a document of its own archive.
+type condition uint8
+
+const (
+	// conditionUnknown leaves it to the restore to find out whether the document is lost, unfinished or another one.
+	conditionUnknown condition = iota
+	// conditionPresent means at least the archive's latest state.
+	conditionPresent
+	conditionDeleted
+)
+
+func (r documentTask) findCondition(ctx context.Context, own *history.Listing) (condition, error) {
 	if r.options.AddedPrefix != "" || r.TimeMs != history.Latest {
-		return false, nil
+		return conditionUnknown, nil
 	}
 	read := &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{Limit: new(uint32(0))}}}
 	site := chooseSite(&archive.Document{Id: own.DocumentID}, r.sites)
-	switch response, err := r.submitRequest(ctx, site, location.DocumentKey(own.DocumentID), read); {
+	response, err := r.submitRequest(ctx, site, location.DocumentKey(own.DocumentID), read)
+	switch _, isFatal := errors.AsType[callError](err); {
+	case isFatal:
+		return conditionUnknown, err
 	case client.GetErrorCode(err) == protocol.CodeDeleted:
-		r.outcome.DeletedCount.Add(1)
-		return true, nil
+		return conditionDeleted, nil
 	case err == nil && response.Page.HistoryId == own.GetHistoryID():
-		r.outcome.PresentCount.Add(1)
-		return true, nil
+		return conditionPresent, nil
 	default:
-		// The restore itself finds out whether the document is lost, unfinished or another one.
-		if _, isFatal := errors.AsType[callError](err); isFatal {
-			return false, err
-		}
-		return false, nil
+		return conditionUnknown, nil
 	}
 }
 
+// skipIfPresent counts the document, and returns true, if the target has it or its deletion.
+func (r documentTask) skipIfPresent(ctx context.Context, own *history.Listing) (bool, error) {
+	condition, err := r.findCondition(ctx, own)
+	switch condition {
+	case conditionPresent:
+		r.outcome.PresentCount.Add(1)
+	case conditionDeleted:
+		r.outcome.DeletedCount.Add(1)
+	case conditionUnknown:
+	}
+	return condition != conditionUnknown, err
+}
+
 // restoreTombstone reserves no new ID, which the restore of an earlier time may need.
-func (r documentTask) restoreTombstone(ctx context.Context, documentID string) error {
+func (r documentTask) restoreTombstone(ctx context.Context, listing *history.Listing) error {
+	residency, err := listing.ReadTombstone()
+	if err != nil {
+		return err
+	}
+	documentID := listing.DocumentID
 	r.outcome.DeletedCount.Add(1)
 	r.releaseObjects()
 	switch {
 	case r.options.AddedPrefix == "":
-		return r.newDocumentRestore(&archive.Document{Id: documentID, Deleted: true}, r.sites, r.runID).writeAndVerify(ctx)
+		return r.newDocumentRestore(&archive.Document{Id: documentID, Deleted: true, Residency: residency}, r.sites, r.runID).writeAndVerify(ctx)
 	case slices.Contains(r.options.DocumentIDs, documentID):
 		return errors.New("it was deleted: pass an --at-time before its deletion")
 	default:
@@ -268,6 +303,9 @@ func (r documentTask) restoreTombstone(ctx context.Context, documentID string) e
 }
 
 func (r documentTask) restoreListing(ctx context.Context, listing *history.Listing) error {
+	if listing.IsDeleted(r.TimeMs) {
+		return r.restoreTombstone(ctx, listing)
+	}
 	archived, err := readArchivedDocument(ctx, listing, r.TimeMs)
 	switch {
 	case errors.Is(err, history.ErrNotCreated) && !slices.Contains(r.options.DocumentIDs, listing.DocumentID):
@@ -275,11 +313,15 @@ func (r documentTask) restoreListing(ctx context.Context, listing *history.Listi
 	case err != nil:
 		return err
 	default:
-		return r.writeDocument(ctx, archived.Document)
+		return r.writeDocument(ctx, archived)
 	}
 }
 
-func (r documentTask) writeDocument(ctx context.Context, document *archive.Document) error {
+func (r documentTask) writeDocument(ctx context.Context, archived archivedDocument) error {
+	for known := r.outcome.LastChangeMs.Load(); known < archived.timeMs && !r.outcome.LastChangeMs.CompareAndSwap(known, archived.timeMs); {
+		known = r.outcome.LastChangeMs.Load()
+	}
+	document := archived.Document
 	weight := int64(min(document.SizeVT(), maxPendingBytes))
 	if err := r.nodeMemory.Acquire(ctx, weight); err != nil {
 		return callError{err}

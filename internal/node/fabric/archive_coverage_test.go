@@ -1,0 +1,245 @@
+package fabric_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/archive"
+	"github.com/bivane/fabric/internal/archive/history"
+	"github.com/bivane/fabric/internal/archive/object"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/operations/backup"
+)
+
+// newSlowlyArchivingCluster uploads only on request, and when a document closes.
+func newSlowlyArchivingCluster(t *testing.T) *cluster {
+	t.Parallel()
+	config := archive.Config{Interval: time.Hour, HistoryRetention: longRetention, DeletedRetention: longRetention}
+	return startSites(&cluster{t: t, archiveConfig: config}, 2*sitesPerArea, farRTT)
+}
+
+func (c *cluster) flushArchive() {
+	c.t.Helper()
+	require.Nil(c.t, c.submitHistoryRead(&wire.HistoryRead{ListsVersions: true, Limit: new(uint32(1))}).Error)
+}
+
+// markTime returns a time after all earlier changes, and before all later ones.
+func (c *cluster) markTime() int64 {
+	c.RunFor(2 * time.Millisecond)
+	defer c.RunFor(2 * time.Millisecond)
+	return c.getWallTimeMs()
+}
+
+// writeCopy makes the document a copy with snapshot at seq 2, and with the edit "c".
+func (c *cluster) writeCopy(snapshot string) {
+	c.t.Helper()
+	request := newRestoreRequest(1, "c")
+	restore := request.GetRestore()
+	restore.IsCopy, restore.Part.Snapshot, restore.Part.Edits[0].Seq = true, &wire.Snapshot{Seq: 2, Data: []byte(snapshot)}, 3
+	require.Nil(c.t, c.submitRequest(0, request).Error)
+}
+
+func copyObjects(t testing.TB, source, target *world.ObjectStore) {
+	for _, key := range source.ListKeys() {
+		objects, err := source.GetObjects([]string{key})
+		require.NoError(t, err)
+		require.NoError(t, target.PutObject(key, objects[0]))
+	}
+}
+
+// startSuccessor starts a cluster whose bucket has the objects of c.
+func (c *cluster) startSuccessor(config archive.Config) *cluster {
+	next := startSites(&cluster{t: c.t, archiveConfig: config, seed: 2}, 2*sitesPerArea, farRTT)
+	next.RunFor(c.Now())
+	copyObjects(c.t, c.Objects, next.Objects)
+	return next
+}
+
+func TestReadAtATimeBefore1970GivesTheEmptyDocument(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.createEmptyDocument()
+	c.flushArchive()
+	c.appendEdits(0, 1, "a")
+	c.writeSnapshot(1, "A")
+	require.Empty(t, c.readVersion(&wire.HistoryRead{AtTimeMs: -1000}))
+}
+
+func TestSecondUploadOfTheLogHidesNoReplacedSnapshot(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	edits := slices.Repeat([]string{"e"}, 12)
+	c.appendEdits(0, 1, edits...)
+	getSnapshot := func(seq uint64) string { return strings.Repeat(fmt.Sprint(seq%10), 300_000) }
+	var timesMs []int64
+	for round := uint64(1); round <= 270; round++ {
+		if round <= 10 {
+			c.writeSnapshot(round, getSnapshot(round))
+		}
+		c.appendEdits(0, 12+round, "e")
+		c.flushArchive()
+		timesMs = append(timesMs, c.markTime())
+	}
+	for round := uint64(1); round <= 10; round++ {
+		expected := append([]string{getSnapshot(round)}, edits...)
+		require.True(t, slices.Equal(expected, c.readAtSeq(12+round)), "round %d", round)
+		_, restored := c.readRestored(timesMs[round-1])
+		require.True(t, slices.Equal(expected, restored), "round %d", round)
+	}
+}
+
+func TestRestoreOfTheLatestStateFailsAtAGap(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	var lostKeys []string
+	for seq := uint64(1); seq <= 3; seq++ {
+		earlierKeys := listDocumentKeys(c.Objects)
+		c.appendEdits(0, seq, "a")
+		if c.flushArchive(); seq == 2 {
+			lostKeys = slices.DeleteFunc(listDocumentKeys(c.Objects), func(key string) bool { return slices.Contains(earlierKeys, key) })
+		}
+	}
+	require.NoError(t, c.Objects.DeleteObjects(lostKeys))
+	require.Contains(t, strings.Join(startCluster(t).restoreArchive(c.Objects, history.Latest, ""), ""), "the archive has a gap after")
+}
+
+func TestRestoreHasTheOwnerUploadFirst(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.appendEdits(0, 1, "a")
+	c.requireRestored(c.markTime(), "a")
+	c.appendEdits(0, 2, "b")
+	beforeMs := c.markTime()
+	c.appendEdits(0, 3, "mistake")
+	c.requireRestored(beforeMs, "a", "b")
+
+	former := c.NewObjectStore(2)
+	copyObjects(t, c.Objects, former)
+	c.appendEdits(0, 4, "d")
+	require.Contains(t, strings.Join(c.restoreArchive(former, history.Latest, "stale/"), ""), "its owner has not uploaded its last changes")
+}
+
+func TestRestoreBeforeTheFirstUploadOfAHistoryGivesThatHistory(t *testing.T) {
+	for name, start := range map[string]func(c *cluster){
+		"copy": func(c *cluster) { c.writeCopy("AB") },
+		"filled": func(c *cluster) {
+			c.createEmptyDocument()
+			c.flushArchive()
+			c.writeCopy("AB")
+		},
+		"revived": func(c *cluster) {
+			c.writeCopy("AB")
+			c.RunFor(time.Minute)
+			c.readEdits(0, 0)
+			c.reviveDocument(c.listHolders()[1:])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSlowlyArchivingCluster(t)
+			start(c)
+			c.appendEdits(0, 2, "d")
+			beforeMs := c.markTime()
+			c.appendEdits(0, 3, "mistake")
+			c.flushArchive()
+			c.requireRestored(beforeMs, "AB", "c", "d")
+		})
+	}
+}
+
+func TestRestoreSkipsALaterDocumentThatStartsWithALargeEdit(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	beforeMs := c.markTime()
+	c.appendEdits(0, 1, strings.Repeat("a", 1<<20))
+	c.flushArchive()
+	require.Contains(t, strings.Join(c.restoreArchive(c.Objects, beforeMs, "undo/"), ""), "it did not exist at that time")
+}
+
+func TestVersionsOfACopyStartAtItsFirstSnapshot(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.writeCopy("AB")
+	c.appendEdits(0, 2, "d")
+	c.writeSnapshot(4, "ABCD")
+	require.Equal(t, []uint64{4, 3}, c.listVersionSeqs(10))
+}
+
+func TestVersionKeepsItsEditsWhenASnapshotOvertakesTheRead(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	gateway := c.getSiteNodes(4)[0]
+	for seq := uint64(1); seq <= 8; seq++ {
+		c.appendEdits(0, seq, "a")
+		var response *wire.Response
+		gateway.Do(func() {
+			request := &wire.Request{Operation: &wire.Request_HistoryRead{HistoryRead: &wire.HistoryRead{AtSeq: &seq, After: seq - 1}}}
+			getFabric(gateway).Service().Submit(documentID, request, func(result *wire.Response) { response = result })
+		})
+		c.RunFor(time.Duration(seq) * farRTT / 6)
+		c.writeSnapshot(seq, "snapshot")
+		c.RunFor(2 * time.Second)
+		require.Nil(t, response.Error)
+		require.Equal(t, []string{"a"}, listContents(response.Page), "seq %d", seq)
+	}
+}
+
+func TestExpiredStateIsNotTakenFromTheFormerCluster(t *testing.T) {
+	former := newSlowlyArchivingCluster(t)
+	former.appendEdits(0, 1, "a")
+	former.flushArchive()
+	c := former.startSuccessor(archive.Config{Interval: archiveInterval, HistoryRetention: 20 * time.Second, DeletedRetention: longRetention})
+	require.Empty(t, c.restoreArchive(c.Objects, history.Latest, ""))
+	c.appendEdits(0, 2, "b")
+	c.flushArchive()
+	expiredMs := c.markTime()
+	c.appendEdits(0, 3, "c")
+	c.writeSnapshot(3, "ABC")
+	c.RunFor(time.Minute)
+	require.Contains(t, strings.Join(c.restoreArchive(c.Objects, expiredMs, "undo/"), ""), "the archive lacks its state at that time")
+}
+
+func TestRestoreReportsAnIDThatACopyHasTaken(t *testing.T) {
+	former := newSlowlyArchivingCluster(t)
+	former.appendEdits(0, 1, "a")
+	former.flushArchive()
+	c := former.startSuccessor(former.archiveConfig)
+	c.writeCopy("AB")
+	c.flushArchive()
+	// The bucket was copied, so the markers of both clusters must be renewed for it to show their order.
+	ownPrefix := object.FormatClusterPrefix(getFabric(c.Nodes()[0]).Membership().ClusterID())
+	for _, key := range c.Objects.ListKeys() {
+		if strings.HasPrefix(key, ownPrefix+"marker") {
+			require.NoError(t, c.Objects.PutObject(key, nil))
+		}
+	}
+	require.Contains(t, strings.Join(c.restoreArchive(c.Objects, history.Latest, ""), ""), "different documents with this ID")
+}
+
+func TestRestoredClusterUndoesADeletionOfItsPredecessor(t *testing.T) {
+	former := newSlowlyArchivingCluster(t)
+	former.appendEdits(0, 1, "a")
+	beforeMs := former.markTime()
+	require.Nil(t, former.submitRequest(0, newDeleteRequest()).Error)
+	former.RunFor(10 * time.Second)
+	c := former.startSuccessor(former.archiveConfig)
+	require.Empty(t, c.restoreArchive(c.Objects, history.Latest, ""))
+	c.RunFor(10 * time.Second)
+	c.requireRestored(beforeMs, "a")
+}
+
+func TestUndoIgnoresADrillAndAsksAboutAnUnknownLaterCluster(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.appendEdits(0, 1, "a")
+	c.flushArchive()
+	drill := c.startSuccessor(c.archiveConfig)
+	require.Empty(t, drill.restoreArchive(drill.Objects, history.Latest, ""))
+	drill.flushArchive()
+	ownKeys := c.Objects.ListKeys()
+	require.NoError(t, drill.Objects.DeleteObjects(ownKeys))
+	c.RunFor(time.Second)
+	copyObjects(t, drill.Objects, c.Objects)
+	c.requireRestored(c.markTime(), "a")
+
+	require.NoError(t, c.Objects.DeleteObjects(slices.DeleteFunc(c.Objects.ListKeys(), func(key string) bool { return !strings.Contains(key, "/source.") })))
+	err := c.newCommandTarget().RestoreArchive(t.Context(), backup.ArchiveSource{Store: c.Objects, TimeMs: history.Latest}, backup.RestoreOptions{}, &backup.ArchiveOutcome{})
+	require.ErrorContains(t, err, "--cluster-id")
+}

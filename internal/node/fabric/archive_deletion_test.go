@@ -1,0 +1,172 @@
+package fabric_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/archive/history"
+	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/operations"
+	"github.com/bivane/fabric/internal/operations/backup"
+)
+
+// submitUntilFinal repeats the request that build returns after each retryable error.
+func (c *cluster) submitUntilFinal(node *world.Node, id string, build func() *wire.Request, done func(*wire.Response)) {
+	getFabric(node).Service().Submit(id, build(), func(response *wire.Response) {
+		if response.Error.IsRetryable() {
+			node.Environment().Clock.Schedule(100*time.Millisecond, func() { c.submitUntilFinal(node, id, build, done) })
+		} else {
+			done(response)
+		}
+	})
+}
+
+func TestConcurrentDeletionsWaitForASlowArchive(t *testing.T) {
+	const documentCount = 200
+	c, edit := newSlowlyArchivingCluster(t), strings.Repeat("a", 200_000)
+	gateway := c.getSiteNodes(0)[0]
+	var ids []string
+	for index := 0; len(ids) < documentCount; index++ {
+		// The site's first node owns the documents in the lower half of the ring.
+		if id := fmt.Sprint(index); location.Position(location.DocumentKey(id)) < 1<<63 {
+			ids = append(ids, id)
+			require.Nil(t, c.Submit(gateway, id, newAppendRequest(newAppend(1, edit))).Error)
+		}
+	}
+	beforeMs, deletedCount := c.markTime(), 0
+	c.Objects.Faults = world.ObjectFaults{Slow: 1, MaxDelay: 3 * time.Second}
+	gateway.Do(func() {
+		for _, id := range ids {
+			c.submitUntilFinal(gateway, id, newDeleteRequest, func(*wire.Response) { deletedCount++ })
+		}
+	})
+	require.True(t, c.RunUntil(2*time.Minute, func() bool { return deletedCount == documentCount }))
+	c.RunFor(20 * time.Second)
+	for _, id := range ids {
+		listing, err := history.ListDocument(c.Objects, getFabric(gateway).Membership().ClusterID(), id)
+		require.NoError(t, err)
+		_, err = listing.ReadState(beforeMs)
+		require.NoError(t, err, id)
+	}
+}
+
+func TestDeletionOfABusyDocumentArchivesEveryAcknowledgedEdit(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.appendEdits(0, 1, "a")
+	c.Objects.Faults = world.ObjectFaults{Slow: 1, MaxDelay: time.Second}
+	gateway, expected, lastAckMs := c.getSiteNodes(0)[0], []string{"a"}, int64(0)
+	var appendNext func()
+	appendNext = func() {
+		c.submitUntilFinal(gateway, documentID, func() *wire.Request { return newAppendRequest(newAppend(uint64(len(expected))+1, "a")) }, func(response *wire.Response) {
+			if response.Error == nil {
+				expected, lastAckMs = append(expected, "a"), gateway.Environment().Clock.WallTime().UnixMilli()-1
+				appendNext()
+			}
+		})
+	}
+	gateway.Do(appendNext)
+	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
+	c.RunFor(10 * time.Second)
+	require.Greater(t, len(expected), 2)
+	c.requireRestored(lastAckMs, expected...)
+}
+
+func TestDeletedHistoryThatWasNeverUploadedIsRestorable(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.createEmptyDocument()
+	c.flushArchive()
+	c.writeCopy("AB")
+	beforeMs := c.markTime()
+	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
+	c.RunFor(10 * time.Second)
+	c.requireRestored(beforeMs, "AB", "c")
+}
+
+// deleteInOutage returns a time at which the document had an edit that the archive lacks.
+func (c *cluster) deleteInOutage() int64 {
+	c.appendEdits(0, 1, "a")
+	c.flushArchive()
+	c.Objects.Faults.Lost = 1
+	c.appendEdits(0, 2, "b")
+	beforeMs := c.markTime()
+	require.Nil(c.t, c.submitRequest(0, newDeleteRequest()).Error)
+	c.RunFor(5 * time.Second)
+	return beforeMs
+}
+
+func TestTombstoneNamesTheLastChangeAfterTheLossOfTheOwner(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	beforeMs := c.deleteInOutage()
+	for _, node := range c.getSiteNodes(0) {
+		node.Crash()
+	}
+	c.Objects.Faults.Lost = 0
+	c.RunFor(30 * time.Second)
+	require.Contains(t, strings.Join(startCluster(t).restoreArchive(c.Objects, beforeMs, ""), ""), "deleted at seq 2, before the upload of its last changes")
+}
+
+func TestTombstoneReachesAnArchiveThatWasOffAndEachLaterBucket(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.appendEdits(0, 1, "a")
+	c.flushArchive()
+	config, first := c.archiveConfig, c.Objects
+	restartArchivers := func() {
+		for _, siteIndex := range archiverSiteIndexes {
+			c.restartNodes(c.getSiteNodes(siteIndex))
+		}
+		c.RunFor(10 * time.Second)
+	}
+	c.archiveConfig.Interval = 0
+	restartArchivers()
+	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
+	c.RunFor(5 * time.Second)
+	c.archiveConfig = config
+	for _, store := range []*world.ObjectStore{c.NewObjectStore(2), first} {
+		c.Objects = store
+		restartArchivers()
+		require.Equal(t, 1, c.countObjects(".tombstone"))
+	}
+}
+
+func TestDeletionBeforeAnUpgradeReachesTheFeedAndTheArchive(t *testing.T) {
+	t.Parallel()
+	c := startSites(&cluster{t: t, archiveConfig: newArchiveConfig(longRetention), startsUnfinalized: true}, 2*sitesPerArea, farRTT)
+	c.appendEdits(0, 1, "a")
+	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
+	require.NoError(t, runOperation(c, func(manager *operations.Manager, done func(error)) { manager.FinalizeUpgrade(done) }))
+	c.RunFor(20 * time.Second)
+	response := c.Submit(c.Nodes()[0], "", &wire.Request{Operation: &wire.Request_ReadChanges{ReadChanges: &wire.ReadChanges{}}})
+	require.Nil(t, response.Error)
+	changes := response.SummaryPage.Summaries
+	require.Len(t, changes, 1)
+	require.True(t, changes[0].Deleted)
+	outcome := &backup.ArchiveOutcome{}
+	require.NoError(t, startCluster(t).newCommandTarget().RestoreArchive(t.Context(), backup.ArchiveSource{Store: c.Objects, TimeMs: history.Latest}, backup.RestoreOptions{}, outcome))
+	require.EqualValues(t, 1, outcome.DeletedCount.Load())
+}
+
+func TestTombstonesThatTheFormerReleaseHasQueuedAreUploaded(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	node := c.Nodes()[0]
+	node.Do(func() {
+		for index := range 20 {
+			// The first ones are of a label without an archive.
+			name := &wire.ObjectName{Kind: wire.ObjectKind_OBJECT_KIND_TOMBSTONE, TimeMs: 1, Residency: "gone"}
+			node.Environment().Disk.Set(disk.TableUnarchivedTombstone.Key(location.DocumentKey(fmt.Sprint(index))), disk.Encode(name))
+		}
+		name := &wire.ObjectName{Kind: wire.ObjectKind_OBJECT_KIND_TOMBSTONE, TimeMs: 1}
+		node.Environment().Disk.Set(disk.TableUnarchivedTombstone.Key(location.DocumentKey(documentID)), disk.Encode(name))
+	})
+	c.appendEdits(0, 1, "a") // It syncs the store.
+	c.RunFor(time.Second)
+	c.restartNodes([]*world.Node{node})
+	c.RunFor(30 * time.Second)
+	require.Equal(t, 1, c.countObjects(".tombstone"))
+}
