@@ -34,6 +34,7 @@ func (id storageID) catchDamage(operation func()) bool {
 // later operation, and the replica is quarantined before the turn ends. Every use of the state machine
 // that yields an answer must go through TryRead. A damaged read outside of it ends the boot.
 func (r *Replica) TryRead(operation func()) bool {
+	r.MarkBusy(fullIdleTimeout)
 	if !r.isDamaged && !r.getLogStore().id.catchDamage(operation) {
 		r.isDamaged = true
 		r.engine.scheduleQuarantine(r.key, r.getLogStore().id)

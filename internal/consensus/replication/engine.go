@@ -125,15 +125,17 @@ type Engine struct {
 	unloadTimer   *host.Timer
 	// unloadCursor is the number of loaded replicas that the running idle check has yet to visit.
 	unloadCursor int
-	notices      noticeQueue
-	heldAppends  heldAppends
-	spareQueues  map[*link.Peer]*spareQueue
-	damage       damageScan
-	quarantine   *quarantine
-	unregistered *unregisteredReplicas
-	orphans      *orphanCollector
-	isStopping   bool
-	statistics   Statistics
+	// uncheckedLoadCount is the number of loads since the start of the last idle check.
+	uncheckedLoadCount int
+	notices            noticeQueue
+	heldAppends        heldAppends
+	spareQueues        map[*link.Peer]*spareQueue
+	damage             damageScan
+	quarantine         *quarantine
+	unregistered       *unregisteredReplicas
+	orphans            *orphanCollector
+	isStopping         bool
+	statistics         Statistics
 	// maxReadCount is the highest raft.Leader.ReadCount of the leaderships that have ended.
 	maxReadCount uint64
 	encodeBuffer [16 << 10]byte

@@ -24,8 +24,10 @@ const (
 	// followerIdleTimeout applies while the owner has not closed the group.
 	followerIdleTimeout = 5 * time.Minute
 	minimumIdleTimeout  = 3 * time.Second
-	// fullIdleTimeout applies under memoryFull, and is also the interval between the idle checks then.
+	// fullIdleTimeout applies under memoryFull. It is also the longest interval between two idle checks unless memory is ample.
 	fullIdleTimeout = 250 * time.Millisecond
+	// Under memoryFull, an idle check also starts when the loads since the last one are 1/fullGrowthDivisor of the loaded replicas.
+	fullGrowthDivisor = 32
 )
 
 func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
@@ -39,18 +41,28 @@ func (e *Engine) loadReplica(key string, state *wire.ReplicaState) *Replica {
 	e.catalog.PinState(key, state)
 	e.replicas[key] = replica
 	e.loaded = append(e.loaded, replica)
-	e.env.Admission.AddLoadedBytes(LoadedReplicaBytes)
-	if e.unloadCursor == 0 {
-		e.unloadTimer.RunWithin(e.getMemoryPressure().getUnloadInterval())
-	}
+	e.env.Admission.AddLoadedBytes(loadedReplicaBytes)
+	e.scheduleIdleCheck()
 	// The stored commit index may be after the checkpoint.
 	replica.finishStep()
 	return replica
 }
 
+// scheduleIdleCheck follows a load. A full node checks as often as keeps its growth between two checks small.
+func (e *Engine) scheduleIdleCheck() {
+	if e.uncheckedLoadCount++; e.unloadCursor > 0 {
+		return
+	}
+	if pressure := e.getMemoryPressure(); pressure == memoryFull && e.uncheckedLoadCount > len(e.loaded)/fullGrowthDivisor {
+		e.unloadTimer.RunWithin(host.NextTurnDelay)
+	} else {
+		e.unloadTimer.RunWithin(pressure.getUnloadInterval())
+	}
+}
+
 func (e *Engine) unloadIdleReplicas() {
 	if e.unloadCursor == 0 {
-		e.unloadCursor = len(e.loaded)
+		e.unloadCursor, e.uncheckedLoadCount = len(e.loaded), 0
 	}
 	// Idle replicas are a cache, so they give their memory to new ones.
 	pressure, pause := e.getMemoryPressure(), unloadPause
@@ -92,7 +104,7 @@ func (r *Replica) isIdle(pressure memoryPressure) bool {
 		minDuration = fullIdleTimeout
 	}
 	switch {
-	case idleDuration < minDuration || r.isInUse():
+	case idleDuration < minDuration || r.isInUse() || r.engine.getTime() < r.busyUntil && (pressure != memoryAmple || r.isMonitored):
 		return false
 	case r.leadership != nil && r.sweepShareEndsAt != 0 && slices.ContainsFunc(r.endpoints, func(member endpoint) bool { return member.isLost() }):
 		// The repair that a sweep has woken the group for is still queued, and only a loaded leader knows of the loss.
@@ -157,7 +169,7 @@ func (r *Replica) unloadFromMemory() {
 	engine.loaded[lastIndex] = nil
 	engine.loaded = engine.loaded[:lastIndex]
 	delete(engine.replicas, r.key)
-	engine.env.Admission.AddLoadedBytes(-LoadedReplicaBytes)
+	engine.env.Admission.AddLoadedBytes(-loadedReplicaBytes)
 	r.releaseSweepShare()
 	engine.catalog.UnpinState(r.key)
 	if r.election.phase != electionIdle {

@@ -12,8 +12,8 @@ import (
 // together have a fixed share. They keep it on a full node, because their work is what lets other replicas close.
 
 const (
-	// LoadedReplicaBytes is the memory of an owner of a small document, with what the other packages keep for it.
-	LoadedReplicaBytes = 6 << 10
+	// loadedReplicaBytes is the memory of an owner of a small document, with what the other packages keep for it.
+	loadedReplicaBytes = 6 << 10
 	// The share of the sweeps is 1/sweepShareDivisor of the node's capacity, and at most maxSweepLoadCount replicas.
 	sweepShareDivisor, maxSweepLoadCount = 16, 4096
 	// sweepShareLifetime exceeds the stay of an idle replica. One that stays longer is in use, and must not block the sweeps.
@@ -49,13 +49,18 @@ func (p memoryPressure) getUnloadInterval() time.Duration {
 	return fullIdleTimeout
 }
 
+// GetSweepLoadLimit returns the number of replicas in the share of the sweeps.
+func (e *Engine) GetSweepLoadLimit() int {
+	return min(e.env.Admission.GetCapacityBytes()/sweepShareDivisor/loadedReplicaBytes+1, maxSweepLoadCount)
+}
+
 // LoadForSweep is Load for work that no request waits for. If isDeferred is set, the share of the sweeps is used
 // up, and the caller must try again later. The few home shards are exempt, because requests depend on them.
 func (e *Engine) LoadForSweep(key string) (replica *Replica, isDeferred bool) {
 	if e.replicas[key] != nil || location.IsShardKey(key) || !e.catalog.HasState(key) {
 		return e.Load(key), false
 	}
-	if e.sweepLoadCount > min(e.env.Admission.GetCapacityBytes()/sweepShareDivisor/LoadedReplicaBytes, maxSweepLoadCount) {
+	if e.sweepLoadCount >= e.GetSweepLoadLimit() {
 		return nil, true
 	}
 	// The load may apply a removal, which unloads the replica again.

@@ -11,7 +11,9 @@ type usage struct {
 	clock      *host.Clock
 	pinCount   int
 	lastUsedAt time.Duration
-	hasServed  bool
+	// busyUntil keeps the work for a request, which may take many turns after its arrival, from losing its replica to a lack of memory.
+	busyUntil time.Duration
+	hasServed bool
 	// isBackground follows the last demand for the replica: a sweep's, a request's, or a message from a leader or a candidate.
 	isBackground bool
 }
@@ -32,6 +34,11 @@ func (u *usage) Unpin() {
 func (u *usage) MarkServed() {
 	u.hasServed, u.isBackground = true, false
 	u.markUsed()
+}
+
+// MarkBusy keeps the replica loaded for duration, even if memory is short. It does not make the group open.
+func (u *usage) MarkBusy(duration time.Duration) {
+	u.busyUntil = max(u.busyUntil, u.clock.Now()+duration)
 }
 
 // IsBackground reports whether only a repair or a return uses the group. Its messages then yield to those that clients wait for.

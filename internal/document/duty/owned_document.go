@@ -7,6 +7,7 @@ import (
 	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/timeouts"
 )
 
 const (
@@ -236,6 +237,7 @@ func (d *ownedDocument) runNow(duty wire.Duty, done func(*wire.DutyMark)) {
 		done(nil)
 	default:
 		state.waiters = append(state.waiters, done)
+		d.replica.MarkBusy(timeouts.Request)
 		d.HandleChange()
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
@@ -259,4 +260,26 @@ func TestQueuedDutyDoesNotRetainAnUnloadedReplica(t *testing.T) {
 	runtime.GC()
 	require.True(t, replica.Value() == nil, "the unloaded replica is still reachable")
 	owner.Do(queue[0])
+}
+
+func TestFullNodeKeepsAnOwnerThatWorksForARequest(t *testing.T) {
+	t.Parallel()
+	var queue []func()
+	c := startSites(&cluster{t: t, prepareFabric: func(started *fabric.Fabric, _ *host.Environment) {
+		started.Duties().SetWorker(wire.Duty_DUTY_FEED, queueingWorker{&queue})
+	}}, 3, farRTT)
+	c.appendEdits(0, 1, "a")
+	owner := c.findLastOwner()
+	replica := getFabric(owner).Engine().Find(location.DocumentKey(documentID))
+	owner.Environment().Admission.SetMemory(1<<30, 1<<30)
+	for range 50 {
+		owner.Do(func() { replica.TryRead(func() {}) })
+		c.RunFor(100 * time.Millisecond)
+	}
+	require.True(t, replica.IsOwner(), "a large write or read takes its steps in TryRead")
+	owner.Do(func() { getFabric(owner).Duties().RunNow(replica, wire.Duty_DUTY_FEED, func(*wire.DutyMark) {}) })
+	c.RunFor(timeouts.RequestDeadline)
+	require.True(t, replica.IsOwner(), "a request waits for the duty")
+	c.RunFor(time.Second)
+	require.False(t, replica.IsOwner())
 }

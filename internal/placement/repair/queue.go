@@ -48,7 +48,9 @@ type scheduler interface {
 // queue starts the jobs of each kind at the pace that the node's load allows.
 type queue struct {
 	scheduler scheduler
-	kinds     [jobKindCount]jobList
+	// getSlotLimit, unless it is nil, lowers the slotCount of each kind to what the node's memory allows.
+	getSlotLimit func() int
+	kinds        [jobKindCount]jobList
 }
 
 type jobList struct {
@@ -100,7 +102,10 @@ func (q *queue) takeSlot(kind jobKind) (release func()) {
 
 func (q *queue) startBatch(kind jobKind) {
 	jobs, limits := &q.kinds[kind], limitsByKind[kind]
-	count := min(jobs.waitingCount, limits.batchSize)
+	if q.getSlotLimit != nil {
+		limits.slotCount = min(limits.slotCount, q.getSlotLimit())
+	}
+	count := min(jobs.waitingCount, limits.batchSize, limits.slotCount)
 	if jobs.isStarting || count == 0 || jobs.activeCount+count > limits.slotCount {
 		return
 	}

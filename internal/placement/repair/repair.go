@@ -94,7 +94,7 @@ type Repairer struct {
 
 // New returns a repairer, which soon reviews every stored replica.
 func New(dependencies Dependencies) *Repairer {
-	r := &Repairer{Dependencies: dependencies, queue: queue{scheduler: dependencies.Env.Admission}}
+	r := &Repairer{Dependencies: dependencies, queue: queue{scheduler: dependencies.Env.Admission, getSlotLimit: dependencies.Engine.GetSweepLoadLimit}}
 	r.queuedKinds, r.isElecting = map[string]jobKind{}, map[string]bool{}
 	r.reviewTimer = r.Env.Clock.NewTimer(r.reviewOwned)
 	r.closed = closedSweep{repairer: r, mover: &closedMover{repairer: r, handler: &r.closed, class: admission.Repair, cost: closedRepairCost}}
