@@ -78,6 +78,9 @@ func describeFinding(finding backup.Finding) string {
 		missing = fmt.Sprintf("acknowledged edits after seq %d", *finding.Seq)
 	}
 	description := fmt.Sprintf("%s; revived from %s; %s may be missing", lost, finding.Survivor, missing)
+	if finding.Seq != nil && *finding.CommittedSeq < *finding.Seq {
+		description += fmt.Sprintf(", and those after seq %d may have been replaced by edits that the survivor had not seen commit", *finding.CommittedSeq)
+	}
 	if finding.Reason != "" {
 		description += "; " + finding.Reason
 	}

@@ -2,8 +2,10 @@ package replication
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -17,9 +19,7 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	}
 	r.unloadFromMemory()
 	previous, next := r.Configuration(), r.Configuration().CloneVT()
-	for _, pending := range listConfigurations(r.log.Unapplied()) {
-		next.Deleted = next.Deleted || pending.Deleted
-	}
+	next.Deleted = hasCommittedDeletion(r.state, r.log.Unapplied())
 	r.core.ForceCommit(request.Term)
 	r.drainOutbox()
 	for r.core.HasCommittedEntries() {
@@ -40,6 +40,8 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	state := r.state
 	state.Record = &wire.Record{Epoch: request.Term, OwnerId: r.ID(), Configuration: next}
 	state.PublishedIndex = 0
+	// The checkpoint must not count the duties of the former history as done in this one.
+	r.historyID, r.generation = location.GetHistoryID(next), next.Generation
 	recordFormerHolders(key, r.Values(), previous, next)
 	r.applier.writeCheckpoint()
 	e.CompleteRecovery(key, state, request.Term, raft.Position{})
@@ -47,6 +49,14 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	revived := e.Load(key)
 	revived.AwaitOwner(func() {})
 	return revived, nil
+}
+
+// hasCommittedDeletion reports whether the replica with state and the unapplied entries tail knows that its document is deleted.
+// A later owner may have replaced an uncommitted deletion, and applying that would erase the last copy of a live document.
+func hasCommittedDeletion(state *wire.ReplicaState, tail []*wire.Entry) bool {
+	return state.Record.Configuration.Deleted || slices.ContainsFunc(tail, func(entry *wire.Entry) bool {
+		return entry.IsConfiguration && entry.Index <= state.Commit && DecodeConfiguration(entry).Deleted
+	})
 }
 
 // matchesInspection reports whether the log is the inspected one, or extends it with uncommitted entries of

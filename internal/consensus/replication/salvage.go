@@ -92,7 +92,7 @@ func NewDetachedLog(store host.Store, state *wire.ReplicaState) *DetachedLog {
 }
 
 // ApplyTail applies the whole log, as a revival does: an entry that the replica has not seen commit may have been acknowledged.
-// It reports whether the log deletes the document.
+// It reports whether a committed entry deletes the document.
 func (l *DetachedLog) ApplyTail(machine StateMachine) (isDeleted bool) {
 	tail := l.log.readTail(l.state)
 	for _, entry := range tail {
@@ -101,7 +101,7 @@ func (l *DetachedLog) ApplyTail(machine StateMachine) (isDeleted bool) {
 		}
 	}
 	machine.Checkpoint()
-	return slices.ContainsFunc(append(listConfigurations(tail), l.Configuration()), (*wire.Configuration).GetDeleted)
+	return hasCommittedDeletion(l.state, tail)
 }
 
 // Term returns the stored term.

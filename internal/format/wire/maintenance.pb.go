@@ -473,6 +473,8 @@ type Diagnosis struct {
 	LostNodes []string `protobuf:"bytes,4,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// Last seq of a revived document.
 	Seq uint64 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The last seq that the survivor knew to be committed. The lost voters may have acknowledged other edits after it.
+	CommittedSeq uint64 `protobuf:"varint,6,opt,name=committed_seq,json=committedSeq,proto3" json:"committed_seq,omitempty"`
 	// The group was not revived, because that needs an operator's signature on this entry, for the cluster with cluster_id.
 	UnsignedOrder *ClusterEntry `protobuf:"bytes,520,opt,name=unsigned_order,json=unsignedOrder,proto3" json:"unsigned_order,omitempty"`
 	ClusterId     uint64        `protobuf:"fixed64,521,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -541,6 +543,13 @@ func (x *Diagnosis) GetLostNodes() []string {
 func (x *Diagnosis) GetSeq() uint64 {
 	if x != nil {
 		return x.Seq
+	}
+	return 0
+}
+
+func (x *Diagnosis) GetCommittedSeq() uint64 {
+	if x != nil {
+		return x.CommittedSeq
 	}
 	return 0
 }
@@ -940,14 +949,15 @@ const file_bivane_wire_v1_maintenance_proto_rawDesc = "" +
 	"Inspection\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12\x16\n" +
 	"\x06revive\x18\x02 \x01(\bR\x06revive\x123\n" +
-	"\x05order\x18\x88\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05order\"\x8f\x02\n" +
+	"\x05order\x18\x88\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05order\"\xb4\x02\n" +
 	"\tDiagnosis\x127\n" +
 	"\tcondition\x18\x01 \x01(\x0e2\x19.bivane.wire.v1.ConditionR\tcondition\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bsurvivor\x18\x03 \x01(\tR\bsurvivor\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x04 \x03(\tR\tlostNodes\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12D\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12#\n" +
+	"\rcommitted_seq\x18\x06 \x01(\x04R\fcommittedSeq\x12D\n" +
 	"\x0eunsigned_order\x18\x88\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\runsignedOrder\x12\x1e\n" +
 	"\n" +
 	"cluster_id\x18\x89\x04 \x01(\x06R\tclusterId\"\xe1\x02\n" +

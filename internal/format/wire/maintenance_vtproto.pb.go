@@ -173,6 +173,7 @@ func (m *Diagnosis) CloneVT() *Diagnosis {
 	r.Reason = m.Reason
 	r.Survivor = m.Survivor
 	r.Seq = m.Seq
+	r.CommittedSeq = m.CommittedSeq
 	r.UnsignedOrder = m.UnsignedOrder.CloneVT()
 	r.ClusterId = m.ClusterId
 	if rhs := m.LostNodes; rhs != nil {
@@ -734,6 +735,11 @@ func (m *Diagnosis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.CommittedSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedSeq))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Seq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Seq))
 		i--
@@ -1277,6 +1283,9 @@ func (m *Diagnosis) SizeVT() (n int) {
 	}
 	if m.Seq != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Seq))
+	}
+	if m.CommittedSeq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedSeq))
 	}
 	if m.UnsignedOrder != nil {
 		l = m.UnsignedOrder.SizeVT()
@@ -2421,6 +2430,25 @@ func (m *Diagnosis) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Seq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedSeq", wireType)
+			}
+			m.CommittedSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

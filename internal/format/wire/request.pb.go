@@ -3550,6 +3550,8 @@ type Response struct {
 	IsInterim bool `protobuf:"varint,481,opt,name=is_interim,json=isInterim,proto3" json:"is_interim,omitempty"`
 	// For ReadRange.
 	RangeData []byte `protobuf:"bytes,482,opt,name=range_data,json=rangeData,proto3" json:"range_data,omitempty"`
+	// For a Revive: Diagnosis.committed_seq.
+	CommittedSeq uint64 `protobuf:"varint,700,opt,name=committed_seq,json=committedSeq,proto3" json:"committed_seq,omitempty"`
 	// The request has waited long for its tenant's share of the responder or for its home shard, or was refused for that.
 	// A relay does not pass this on.
 	IsThrottled bool `protobuf:"varint,483,opt,name=is_throttled,json=isThrottled,proto3" json:"is_throttled,omitempty"`
@@ -3846,6 +3848,13 @@ func (x *Response) GetRangeData() []byte {
 		return x.RangeData
 	}
 	return nil
+}
+
+func (x *Response) GetCommittedSeq() uint64 {
+	if x != nil {
+		return x.CommittedSeq
+	}
+	return 0
 }
 
 func (x *Response) GetIsThrottled() bool {
@@ -5123,7 +5132,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xf7\f\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\x9d\r\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -5174,7 +5183,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"is_interim\x18\xe1\x03 \x01(\bR\tisInterim\x12\x1e\n" +
 	"\n" +
-	"range_data\x18\xe2\x03 \x01(\fR\trangeData\x12\"\n" +
+	"range_data\x18\xe2\x03 \x01(\fR\trangeData\x12$\n" +
+	"\rcommitted_seq\x18\xbc\x05 \x01(\x04R\fcommittedSeq\x12\"\n" +
 	"\fis_throttled\x18\xe3\x03 \x01(\bR\visThrottled\x12\x1c\n" +
 	"\tis_unsent\x18\xe4\x03 \x01(\bR\bisUnsent\"m\n" +
 	"\tReadRange\x12%\n" +

@@ -1154,6 +1154,7 @@ func (m *Response) CloneVT() *Response {
 	r.Residency = m.Residency
 	r.Timing = m.Timing.CloneVT()
 	r.IsInterim = m.IsInterim
+	r.CommittedSeq = m.CommittedSeq
 	r.IsThrottled = m.IsThrottled
 	r.IsUnsent = m.IsUnsent
 	if rhs := m.Acks; rhs != nil {
@@ -4567,6 +4568,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommittedSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedSeq))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Residency) > 0 {
 		i -= len(m.Residency)
 		copy(dAtA[i:], m.Residency)
@@ -7152,6 +7160,9 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.Residency)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommittedSeq != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15592,6 +15603,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Residency = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedSeq", wireType)
+			}
+			m.CommittedSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

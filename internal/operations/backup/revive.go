@@ -34,6 +34,8 @@ type Finding struct {
 	LostNodes  []string `json:"lost_nodes,omitempty"`
 	// Seq is the last seq that a revived document kept. Later acknowledged edits are lost.
 	Seq *uint64 `json:"seq,omitempty"`
+	// CommittedSeq is at most Seq. The edits between them may have replaced acknowledged ones.
+	CommittedSeq *uint64 `json:"committed_seq,omitempty"`
 }
 
 // ReviveOptions selects what FindLostQuorums examines and does.
@@ -130,7 +132,7 @@ func newFinding(key string, diagnosis *wire.Diagnosis) Finding {
 	if !location.IsShardKey(key) {
 		finding.DocumentID = location.DocumentID(key)
 		if diagnosis.Condition == wire.Condition_CONDITION_REVIVED {
-			finding.Seq = &diagnosis.Seq
+			finding.Seq, finding.CommittedSeq = &diagnosis.Seq, &diagnosis.CommittedSeq
 		}
 	}
 	return finding

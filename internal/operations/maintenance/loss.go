@@ -56,7 +56,7 @@ func (e *Executor) ResolveLoss(loss directory.Loss, request *wire.Request, done 
 			refuse("the document has no quorum, but node %q has a replica: run `bivane revive`", diagnosis.Survivor)
 		case failure == nil:
 			refuse("no replica of the document survives on the nodes %q: bring back one of their disks, or remove all of them", diagnosis.LostNodes)
-		case request.GetDelete() != nil:
+		case request.GetDelete() != nil && meetsConditions(request, loss.Newest.Configuration):
 			e.deleteLostDocument(loss, done)
 		case request.GetRestore() != nil:
 			e.Directory.ReplaceLostDocument(loss, done)
@@ -65,4 +65,9 @@ func (e *Executor) ResolveLoss(loss directory.Loss, request *wire.Request, done 
 		}
 	}
 	started.queryMembers()
+}
+
+// meetsConditions makes the checks of history_id and of the residency that an owner would make.
+func meetsConditions(request *wire.Request, configuration *wire.Configuration) bool {
+	return (request.HistoryId == 0 || request.HistoryId == location.GetHistoryID(configuration)) && request.Residency.CheckDocument(configuration.Residency) == nil
 }

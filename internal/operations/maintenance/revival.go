@@ -106,6 +106,7 @@ func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis,
 		default:
 			i.awaitService(i.Env.Clock.Now()+serviceTimeout, func(obstacle string) {
 				diagnosis.Condition, diagnosis.Seq, diagnosis.Reason = wire.Condition_CONDITION_REVIVED, response.Page.GetSeq(), obstacle
+				diagnosis.CommittedSeq = response.CommittedSeq
 				done(diagnosis)
 			})
 		}
@@ -173,7 +174,7 @@ func (i *inspection) awaitService(deadline time.Duration, done func(obstacle str
 
 // HandleRevive revives this node's replica.
 func (e *Executor) HandleRevive(from *link.Peer, message *wire.Message) {
-	response := &wire.Response{Page: &wire.Page{}}
+	response := &wire.Response{Page: &wire.Page{}, CommittedSeq: e.findCommittedSeq(message.Key, message.GetRevive().GroupId)}
 	if refusal := cmp.Or(e.Directory.CheckOwnReport(message.Key), e.admitOrder(message.Key, message.GetRevive())); refusal != nil {
 		response = &wire.Response{Error: refusal}
 	} else if replica, err := e.Engine.Revive(message.Key, message.GetRevive()); err != nil {
@@ -188,4 +189,15 @@ func (e *Executor) HandleRevive(from *link.Peer, message *wire.Message) {
 			"key", message.Key, "seq", response.Page.Seq)
 	}
 	e.Env.Disk.AfterSync(func() { from.Reply(message, wire.NewResponseMessage(response)) })
+}
+
+// findCommittedSeq returns the seq up to which this node's replica has every acknowledged edit, or 0. A revival also keeps the
+// replica's uncommitted edits, but the lost voters may have acknowledged others at those seqs.
+func (e *Executor) findCommittedSeq(key string, groupID uint64) uint64 {
+	if replica := e.Engine.LoadGroup(key, groupID); replica != nil {
+		if split, isSplit := replica.StateMachine().(*document.Split); isSplit {
+			return split.Seq()
+		}
+	}
+	return 0
 }
