@@ -72,12 +72,15 @@ func (a arrivedAppend) getSizeBytes() int {
 func (c *contention) admitAppend(arrival arrivedAppend) {
 	c.recordRetry(arrival)
 	isHolder := c.timer.IsPending() && arrival.request.ClientId == c.holderID
-	if isHolder {
+	switch {
+	case isHolder:
 		c.split.orderAppend(arrival)
-	} else {
+	case c.heldBytes > maxHeldBytes:
+		arrival.reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "%d bytes of appends wait for the reservation of a conditional append", c.heldBytes))
+	default:
 		c.holdAppend(arrival)
 	}
-	if isHolder || !c.timer.IsPending() || c.heldBytes > maxHeldBytes {
+	if isHolder || !c.timer.IsPending() {
 		c.timer.Stop()
 		c.releaseHeld()
 	}
@@ -109,7 +112,7 @@ func (c *contention) needsReservation(arrival arrivedAppend) bool {
 
 // releaseHeld orders the held appends that need no reservation, and then starts the next reservation.
 func (c *contention) releaseHeld() {
-	held, isOverflowing := c.held, c.heldBytes > maxHeldBytes
+	held := c.held
 	c.held, c.heldBytes = nil, 0
 	var waiting []arrivedAppend
 	for _, arrival := range held {
@@ -130,7 +133,7 @@ func (c *contention) releaseHeld() {
 	c.timer.Reset(reservation)
 	c.split.orderAppend(waiting[0])
 	for _, arrival := range waiting[1:] {
-		if isOverflowing || c.split.env.Clock.Now()+reservation > arrival.arrivedAt+maxHoldTime {
+		if c.split.env.Clock.Now()+reservation > arrival.arrivedAt+maxHoldTime {
 			arrival.reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED,
 				"%d conditional appends wait for a reservation; send the same request again to keep its position", len(waiting)))
 		} else {

@@ -399,3 +399,22 @@ func TestGeneratedIDIsRegisteredWithinTheArea(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeAppendsDoNotEndAReservation(t *testing.T) {
+	c := newCluster(t)
+	c.appendEdits(0, 1, "x")
+	submitConditional := func(expectedSeq uint64) *wire.Error {
+		return c.submitAppend(5, &wire.Append{ClientId: "distant", FirstClientSeq: 1, Edits: [][]byte{nil}, ExpectedSeq: &expectedSeq}).Error
+	}
+	require.NotNil(t, submitConditional(0))
+	c.appendEdits(0, 2, "x")
+	c.RunFor(time.Second) // The reservation lasts one and a half times this.
+	require.NotNil(t, submitConditional(1))
+	owner := c.listRankedReplicas()[0]
+	for index := range 4 {
+		large := &wire.Append{ClientId: fmt.Sprint("large", index), FirstClientSeq: 1, Edits: [][]byte{make([]byte, 3<<20)}}
+		owner.Do(func() { getFabric(owner).Service().Submit(documentID, newAppendRequest(large), func(*wire.Response) {}) })
+	}
+	c.RunFor(time.Second)
+	require.Nil(t, submitConditional(2))
+}
