@@ -33,10 +33,13 @@ type verifiedCensus struct {
 // A census reads link state, which would otherwise show a silent failure only after a missed keepalive.
 func (m *Manager) verifyCensus(getCensus func(func(repair.Census)), probe *wire.OperatorRequest, done func(verifiedCensus)) {
 	getCensus(func(first repair.Census) {
-		// The node's own answer shows a hung disk in this status already.
-		peers := []*link.Peer{m.Links.Self()}
+		var peers []*link.Peer
 		for _, name := range slices.Sorted(maps.Keys(first.CoVoters)) {
 			peers = append(peers, first.CoVoters[name].Peer)
+		}
+		if len(peers) > 0 {
+			// A voter's own answer shows its hung disk in this status already.
+			peers = append(peers, m.Links.Self())
 		}
 		m.probePeers(peers, probe, coVoterProbeTimeout, func(isUnanswered map[*link.Peer]bool) {
 			finish := func(census repair.Census) { done(verifiedCensus{census, m.isSafeToStop(census, isUnanswered)}) }

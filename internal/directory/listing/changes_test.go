@@ -107,7 +107,8 @@ func TestPollKeepsItsProgressWhileAnotherShardIsUnavailable(t *testing.T) {
 	}
 	require.NotNil(t, c.Submit(gateway, "empty", request).Error)
 	follower := &consumer{prefix: "team/legal"}
-	require.True(t, c.pollOnce(gateway, follower, documentID) || c.pollOnce(gateway, follower, documentID))
+	require.False(t, c.pollOnce(gateway, follower, documentID))
+	require.True(t, c.pollOnce(gateway, follower, documentID))
 }
 
 func TestSnapshotOfTheSameSeqAndSizeIsAChange(t *testing.T) {
