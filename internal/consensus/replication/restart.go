@@ -82,7 +82,7 @@ func (e *Engine) AnswerQuery(asker *link.Peer, query *wire.Query) *wire.Report {
 	}
 	configuration := record.GetConfiguration()
 	switch {
-	case configuration.GetGroupId() != query.GroupId, location.GetLineage(configuration).HasForkedFrom(query.Lineage):
+	case configuration == nil, configuration.GroupId != query.GroupId, location.GetLineage(configuration).HasForkedFrom(query.Lineage):
 		return &wire.Report{Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}
 	case configuration.Generation >= query.Generation &&
 		(configuration.Deleted && state == nil || !configuration.Deleted && location.IsRemoved(configuration, query.ReplicaId)):

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/document"
@@ -134,6 +135,10 @@ func validateCall(call *wire.MaintenanceCall) error {
 		return nil
 	case !location.IsValidKey(call.Key):
 		return fmt.Errorf("key %.64q names no document and no home shard", call.Key)
+	case len(call.Key) > math.MaxUint16:
+		return fmt.Errorf("the key has %d bytes, and no stored key has more than %d", len(call.Key), math.MaxUint16)
+	case (call.GetRequest().GetRestore() != nil || call.GetRequest().GetRead().GetCreate()) && !isValidNewKey(call.Key):
+		return fmt.Errorf("key %.64q names no valid document ID, so the call cannot create it", call.Key)
 	case inspection == nil && !isAllowed(call.GetRequest()):
 		return errors.New("the call is not a maintenance operation")
 	case inspection.GetRecord() != nil && !hasMemberNodes(inspection.Record):
@@ -141,6 +146,11 @@ func validateCall(call *wire.MaintenanceCall) error {
 	default:
 		return nil
 	}
+}
+
+// isValidNewKey is stricter than the check of other calls, which can read and delete what earlier releases have accepted.
+func isValidNewKey(key string) bool {
+	return !location.IsShardKey(key) && protocol.ValidateDocumentID(location.DocumentID(key)) == nil
 }
 
 func hasMemberNodes(record *wire.Record) bool {
