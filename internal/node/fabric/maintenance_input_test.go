@@ -71,7 +71,9 @@ func TestNoMaintenanceCallMakesANodePanic(t *testing.T) {
 				call, node := drawMaintenanceCall(g, getSiteName(2)), randominput.DrawElement(g, c.Nodes()...)
 				require.NotPanics(t, func() {
 					isAnswered := false
-					node.Do(func() { getFabric(node).Maintenance().Execute(call.CloneVT(), func(*wire.MaintenanceResult) { isAnswered = true }) })
+					node.Do(func() {
+						getFabric(node).Maintenance().Execute(call.CloneVT(), func(*wire.MaintenanceResult) { isAnswered = true })
+					})
 					c.RunUntil(time.Second, func() bool { return isAnswered })
 				}, "seed %d: %.1000v", seed, call)
 			}
