@@ -27,7 +27,9 @@ const (
 	minProbeDelay, maxProbeDelay = time.Second, 10 * time.Second
 	// After a refusal, backfill pauses for between half of maxBackfillPause and all of it.
 	maxBackfillPause = 8 * time.Second
-	unknownRTT       = time.Second
+	// confirmOutage waits for a probe for outageProbeTimeout.
+	outageProbeTimeout = 2 * time.Second
+	unknownRTT         = time.Second
 )
 
 type archiver struct {
@@ -58,6 +60,11 @@ type archiverSet struct {
 	isDown     bool
 	downSince  time.Duration
 	probeCount int
+	// probeTimer is nil until the first failure. resumptionCount counts the probes that have succeeded since an upload last has.
+	probeTimer      *host.Timer
+	resumptionCount int
+	// outageWaiters wait for the probe of confirmOutage.
+	outageWaiters []func()
 	// No backfill starts before backfillResumesAt.
 	backfillResumesAt time.Duration
 }
@@ -162,9 +169,11 @@ func isRefusedBackfill(call *wire.ArchiveCall, response *wire.Response) bool {
 // uploadObject reports whether the store has the object of call.
 func (s *archiverSet) uploadObject(call *wire.ArchiveCall, done func(isStored bool)) {
 	s.submitCall(call, s.env.Clock.Now()+attemptCount*uploadTimeout, func(response *wire.Response) {
-		if isRefusedBackfill(call, response) {
+		if response.Error == nil {
+			s.resumptionCount = 0
+		} else if isRefusedBackfill(call, response) {
 			s.backfillResumesAt = s.env.Clock.Now() + s.env.DrawBackoff(maxBackfillPause, maxBackfillPause, 0, 2)
-		} else if response.Error != nil && response.Error.Code != wire.ErrorCode_ERROR_CODE_OVERLOADED && !s.isDown {
+		} else if response.Error.Code != wire.ErrorCode_ERROR_CODE_OVERLOADED && !s.isDown {
 			// An overloaded archiver makes progress, so deletions keep waiting for it.
 			s.env.Logger.Warn("uploads to the archive fail; edits stay on their replicas until it returns", "residency", s.residency, "error", response.Error.Message)
 			s.isDown, s.downSince, s.probeCount = true, s.env.Clock.Now(), 0
@@ -175,14 +184,44 @@ func (s *archiverSet) uploadObject(call *wire.ArchiveCall, done func(isStored bo
 }
 
 func (s *archiverSet) scheduleProbe() {
-	s.env.Clock.Schedule(s.env.DrawBackoff(minProbeDelay, maxProbeDelay, s.probeCount, 4), func() {
-		s.submitCall(s.newCall(""), s.env.Clock.Now()+uploadTimeout, func(response *wire.Response) {
-			if s.isDown = response.Error != nil && len(s.archivers) > 0; s.isDown {
-				s.probeCount++
-				s.scheduleProbe()
-			} else {
-				s.env.Logger.Info("uploads to the archive resume")
+	if s.probeTimer == nil {
+		s.probeTimer = s.env.Clock.NewTimer(func() {
+			s.sendProbe(uploadTimeout, func() {
+				if s.isDown {
+					s.probeCount++
+					s.scheduleProbe()
+				}
+			})
+		})
+	}
+	s.probeTimer.Reset(s.env.DrawBackoff(minProbeDelay, maxProbeDelay, s.probeCount, 4))
+}
+
+func (s *archiverSet) sendProbe(timeout time.Duration, done func()) {
+	s.submitCall(s.newCall(""), s.env.Clock.Now()+timeout, func(response *wire.Response) {
+		if s.isDown && (response.Error == nil || len(s.archivers) == 0) {
+			s.isDown = false
+			s.resumptionCount++
+			s.probeTimer.Stop()
+			s.env.Logger.Info("uploads to the archive resume")
+		}
+		done()
+	})
+}
+
+// confirmOutage calls done once isDown is current. That is otherwise as old as the last probe. It sends none if uploads fail although probes succeed.
+func (s *archiverSet) confirmOutage(done func()) {
+	if !s.isDown || s.resumptionCount > 1 {
+		done()
+		return
+	}
+	if s.outageWaiters = append(s.outageWaiters, done); len(s.outageWaiters) == 1 {
+		s.sendProbe(outageProbeTimeout, func() {
+			waiters := s.outageWaiters
+			s.outageWaiters = nil
+			for _, waiter := range waiters {
+				waiter()
 			}
 		})
-	})
+	}
 }

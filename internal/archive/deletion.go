@@ -23,9 +23,10 @@ type deletionUpload struct {
 	split   *document.Split
 	term    uint64
 	// deadline is pending until done has been called.
-	deadline  *host.Timer
-	done      func(*wire.Error)
-	isHolding bool
+	deadline *host.Timer
+	done     func(*wire.Error)
+	// isOutageCurrent is set once the attempt has had the archivers probed.
+	isHolding, isOutageCurrent bool
 }
 
 // PrepareDeletion calls done with nil once the archive has every change of split, so that an operator can undo a mistake. done must propose
@@ -53,7 +54,7 @@ func (u *Uploader) CheckChange(replica *replication.Replica) *wire.Error {
 
 func (d *deletionUpload) canProceed() bool {
 	mark := d.duties.FindMark(d.replica, wire.Duty_DUTY_ARCHIVE)
-	return mark == nil || d.getArchivers(d.replica).isBlocked() || d.split.IsRestoring() || d.split.IsCovered(mark) && d.split.IsIdle()
+	return mark == nil || d.isOutageCurrent && d.getArchivers(d.replica).isBlocked() || d.split.IsRestoring() || d.split.IsCovered(mark) && d.split.IsIdle()
 }
 
 func (d *deletionUpload) runStep() {
@@ -63,6 +64,11 @@ func (d *deletionUpload) runStep() {
 		d.finish(replication.NewRedirect().Error)
 	case d.canProceed():
 		d.finish(nil)
+	case d.getArchivers(d.replica).isBlocked():
+		d.getArchivers(d.replica).confirmOutage(func() {
+			d.isOutageCurrent = true
+			d.runStep()
+		})
 	default:
 		d.split.AwaitAccepted(func(bool) { d.duties.RunNow(d.replica, wire.Duty_DUTY_ARCHIVE, d.handleUpload) })
 	}

@@ -166,12 +166,23 @@ func (l *Listing) IsDeleted(timeMs int64) bool {
 	if l == nil {
 		return false
 	}
-	// Release 0.4.0 dated a tombstone by any replica's clock, which may be behind that of the last change.
-	isFollowed := timeMs != Latest && slices.ContainsFunc(l.names, func(name *wire.ObjectName) bool {
-		return name.Kind == wire.ObjectKind_OBJECT_KIND_SEGMENT && name.TimeMs >= timeMs
-	})
 	tombstone := l.findTombstone()
-	return tombstone != nil && tombstone.TimeMs <= timeMs && !isFollowed
+	if tombstone == nil || timeMs == Latest || tombstone == l.head {
+		return tombstone != nil && tombstone.TimeMs <= timeMs
+	}
+	// Release 0.4.0 dated a tombstone by each replica's clock. One that does not follow the last change is wrong.
+	lastTimeMs, deletedMs := int64(-1), int64(Latest)
+	for _, name := range l.names {
+		if name.Kind == wire.ObjectKind_OBJECT_KIND_SEGMENT {
+			lastTimeMs = max(lastTimeMs, name.TimeMs)
+		}
+	}
+	for _, name := range l.names {
+		if name.Kind == tombstone.Kind && name.Generation == tombstone.Generation && name.TimeMs > lastTimeMs {
+			deletedMs = min(deletedMs, name.TimeMs)
+		}
+	}
+	return deletedMs <= timeMs || deletedMs == Latest && lastTimeMs < timeMs
 }
 
 // ReadTombstone verifies the object on which IsDeleted relies, and returns the document's residency. Release 0.4.0 did not record that.

@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/archive/history"
 	"github.com/bivane/fabric/internal/archive/object"
+	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/operations/backup"
@@ -242,4 +243,22 @@ func TestUndoIgnoresADrillAndAsksAboutAnUnknownLaterCluster(t *testing.T) {
 	require.NoError(t, c.Objects.DeleteObjects(slices.DeleteFunc(c.Objects.ListKeys(), func(key string) bool { return !strings.Contains(key, "/source.") })))
 	err := c.newCommandTarget().RestoreArchive(t.Context(), backup.ArchiveSource{Store: c.Objects, TimeMs: history.Latest}, backup.RestoreOptions{}, &backup.ArchiveOutcome{})
 	require.ErrorContains(t, err, "--cluster-id")
+}
+
+func TestRestoreFillsAnEmptyDocumentThatHasTakenALostID(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.createEmptyDocument()
+	c.flushArchive()
+	// The archive also has an earlier history of the ID, which the home shard has forgotten.
+	key := listDocumentKeys(c.Objects)[0]
+	_, empty := object.ParseKey(key)
+	command := &wire.DocumentCommand{Edits: []*wire.Edit{{Seq: 1, ClientId: "writer", ClientSeq: 1, Data: []byte("a"), TimeMs: empty.TimeMs - 1000}}}
+	entries := []*wire.Entry{{Term: 1, Index: object.FirstLogIndex, Data: disk.Encode(command)}}
+	name, err := object.DescribeSegment(&wire.ObjectName{HistoryId: 7, FirstIndex: object.FirstLogIndex, LastIndex: object.FirstLogIndex}, entries)
+	require.NoError(t, err)
+	key = strings.TrimSuffix(key, object.FormatName(empty)) + object.FormatName(name)
+	require.NoError(t, c.Objects.PutObject(key, object.Encode(key, &wire.ArchiveObject{Entries: entries})))
+
+	require.Empty(t, c.restoreArchive(c.Objects, history.Latest, ""))
+	require.Equal(t, []string{"a"}, c.readEdits(0, 0))
 }

@@ -9,12 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/archive/history"
+	"github.com/bivane/fabric/internal/archive/object"
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/operations"
 	"github.com/bivane/fabric/internal/operations/backup"
+	"github.com/bivane/fabric/internal/serving/service"
 )
 
 // submitUntilFinal repeats the request that build returns after each retryable error.
@@ -169,4 +172,54 @@ func TestTombstonesThatTheFormerReleaseHasQueuedAreUploaded(t *testing.T) {
 	c.restartNodes([]*world.Node{node})
 	c.RunFor(30 * time.Second)
 	require.Equal(t, 1, c.countObjects(".tombstone"))
+}
+
+func TestDeletionJustAfterAnOutageUploadsFirst(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	c.openSession(0, service.OpenOptions{Editor: true})
+	c.Objects.Faults.Lost = 1
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Minute)
+	beforeMs := c.markTime()
+	c.Objects.Faults.Lost = 0
+	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
+	c.requireRestored(beforeMs, "a")
+}
+
+func TestFollowerWithASlowClockDoesNotBackdateADeletion(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.appendEdits(0, 1, "a")
+	for _, node := range c.listHolders() {
+		if node != c.findLastOwner() {
+			node.SetClockOffset(-8 * time.Second)
+		}
+	}
+	c.RunFor(10 * time.Second)
+	c.appendEdits(0, 2, "b")
+	beforeMs := c.markTime()
+	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
+	c.RunFor(10 * time.Second)
+	c.requireRestored(beforeMs, "a", "b")
+
+	// Release 0.4.0 has left such tombstones.
+	name := &wire.ObjectName{Kind: wire.ObjectKind_OBJECT_KIND_TOMBSTONE, TimeMs: beforeMs - 8000}
+	key := object.FormatDocumentPrefix(getFabric(c.Nodes()[0]).Membership().ClusterID(), documentID) + object.FormatName(name)
+	require.NoError(t, c.Objects.PutObject(key, object.Encode(key, &wire.ArchiveObject{})))
+	next := startCluster(t)
+	require.Empty(t, next.restoreArchive(c.Objects, beforeMs, ""))
+	require.Equal(t, []string{"a", "b"}, next.readEdits(0, 0))
+}
+
+func TestRestoredDeletionKeepsItsResidency(t *testing.T) {
+	c := newLabelledCluster(t, cluster{labelledSiteIndexes: secondArea, archiveConfig: newArchiveConfig(longRetention)})
+	inside := c.NewObjectStore(2)
+	c.archiveConfig.ResidencyStores = map[string]host.ObjectStore{insideLabel: inside}
+	c.restartNodes(c.getSiteNodes(7))
+	c.createResident()
+	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
+	c.RunFor(10 * time.Second)
+
+	next := startSites(&cluster{t: t, labelledSiteIndexes: secondArea, seed: 2}, 2*sitesPerArea, farRTT)
+	require.Empty(t, next.restoreArchive(inside, history.Latest, ""))
+	require.Equal(t, insideLabel, next.listHomeShard()[0].Record.Configuration.Residency)
 }

@@ -1,0 +1,131 @@
+package fabric_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
+)
+
+// checkRestorable returns the failure of a restore at timeMs, or nil.
+func (c *cluster) checkRestorable(timeMs int64) error {
+	if failures := c.restoreArchive(c.Objects, timeMs, "undo/"); len(failures) > 0 {
+		return errors.New(strings.Join(failures, "; "))
+	}
+	return nil
+}
+
+func TestDeletionDuringAnOutageOfTheArchiveCanBeUndone(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	beforeMs := c.deleteInOutage()
+	c.Objects.Faults.Lost = 0
+	c.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
+}
+
+func TestLowDiskDuringALongOutageOfTheArchiveLosesNoVersion(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	c.Objects.Faults.Lost = 1
+	c.appendEdits(0, 1, "a")
+	beforeMs := c.markTime()
+	c.RunFor(longOutage)
+	c.appendEdits(0, 2, "b")
+	c.writeSnapshotOnLowDisk(2, "AB")
+	c.Objects.Faults.Lost = 0
+	c.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
+}
+
+func TestSnapshotWhileTheClusterHasNoArchiverLosesNoVersion(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	config := c.archiveConfig
+	c.archiveConfig.Interval = 0
+	archivers := slices.Concat(c.getSiteNodes(archiverSiteIndexes[0]), c.getSiteNodes(archiverSiteIndexes[1]))
+	c.restartNodes(archivers)
+	c.appendEdits(0, 1, "a")
+	beforeMs := c.markTime()
+	c.appendEdits(0, 2, "b")
+	c.writeSnapshot(2, "AB")
+	c.archiveConfig = config
+	c.restartNodes(archivers)
+	c.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
+}
+
+// checkEditTime returns an error if the edit seq has a later time than the clock of reference.
+func (c *cluster) checkEditTime(seq uint64, reference *world.Node) error {
+	response := c.submitRead(0, seq-1)
+	require.Nil(c.t, response.Error)
+	reference.Do(func() {})
+	if aheadMs := response.Page.Edits[0].TimeMs - reference.Environment().Clock.WallTime().UnixMilli(); aheadMs > 0 {
+		return fmt.Errorf("the time of seq %d is %d ms in the future", seq, aheadMs)
+	}
+	return nil
+}
+
+func TestOwnerWhoseClockIsSecondsFastGivesAnEditTheRightTime(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	for _, node := range c.getSiteNodes(0) {
+		node.SetClockOffset(8 * time.Second)
+	}
+	c.RunFor(time.Minute)
+	c.appendEdits(0, 1, "a")
+	knownbug.ExpectFailure(t, c.checkEditTime(1, c.getSiteNodes(1)[0]))
+}
+
+func TestOwnerThatStartsWithAWrongClockAndReachesOneSiteGivesAnEditTheRightTime(t *testing.T) {
+	c := newSizedCluster(t, 3, 3)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(time.Minute)
+	// Only after a planned stop does a replica serve without an answer of every member.
+	for _, node := range c.getSiteNodes(0) {
+		isHalted := false
+		node.Do(func() { getFabric(node).Halt(func() { isHalted = true }) })
+		require.True(t, c.RunUntil(time.Minute, func() bool { return isHalted }))
+		node.Crash()
+		node.SetClockOffset(24 * time.Hour)
+	}
+	c.Block(func(from, to *world.Node) bool {
+		return c.GetSiteIndex(from)+c.GetSiteIndex(to) == 2 && from.Self.Site != to.Self.Site
+	})
+	for _, node := range c.getSiteNodes(0) {
+		node.Start()
+	}
+	c.RunFor(10 * time.Second)
+	c.moveDocument(0)
+	c.appendEdits(0, 2, "b")
+	knownbug.ExpectFailure(t, c.checkEditTime(2, c.getSiteNodes(1)[0]))
+}
+
+func TestRestoreWithoutClientWindowsAppliesNoEditTwice(t *testing.T) {
+	c := newCluster(t)
+	request := newRestoreRequest(1, "")
+	request.GetRestore().Part = &wire.DocumentPart{Snapshot: &wire.Snapshot{Seq: 1, Data: []byte("A")}}
+	require.Nil(t, c.submitRequest(0, request).Error)
+	var symptom error
+	if c.submitAppend(0, newAppend(1, "a")); len(c.readEdits(0, 0)) > 1 {
+		symptom = errors.New("the edit that the snapshot has replaced was applied again")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestRestoreOfALabelledDocumentFillsAnEmptyOneWithoutALabel(t *testing.T) {
+	c := newLabelledCluster(t, cluster{labelledSiteIndexes: secondArea})
+	c.createEmptyDocument()
+	request := newRestoreRequest(1, "a")
+	request.Residency = &wire.Residency{Label: insideLabel, IsRequired: true}
+	var symptom error
+	if failure := c.submitRequest(0, request).Error; failure != nil {
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_RESIDENCY_CONFLICT, failure.Code)
+		symptom = errors.New(failure.Message)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
