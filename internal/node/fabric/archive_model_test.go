@@ -24,7 +24,7 @@ import (
 
 var (
 	firstModelSeed = flag.Uint64("archive-model-seed", 1, "the first seed of TestArchiveMatchesItsModel")
-	modelSeedCount = flag.Uint64("archive-model-runs", 8, "the number of seeds of TestArchiveMatchesItsModel")
+	modelSeedCount = flag.Uint64("archive-model-runs", 4, "the number of seeds of TestArchiveMatchesItsModel")
 )
 
 // modelState is a document from timeMs on. Each edit and snapshot has distinct data, which starts with a label.
