@@ -4,8 +4,9 @@ import { Editor } from "@tiptap/core";
 import { Collaboration } from "@tiptap/extension-collaboration";
 import { CollaborationCaret } from "@tiptap/extension-collaboration-caret";
 import { StarterKit } from "@tiptap/starter-kit";
-import { IndexeddbPersistence } from "y-indexeddb";
+import type { IndexeddbPersistence } from "y-indexeddb";
 import * as Y from "yjs";
+import { openCache } from "./cache.ts";
 
 declare global {
   interface Window {
@@ -28,7 +29,7 @@ addEventListener("error", ({ error }) => {
 
 const doc = new Y.Doc();
 // The provider sends whatever the cache holds, so users who share a browser need their own caches.
-const cache = new IndexeddbPersistence(JSON.stringify([user, documentId]), doc);
+const cache = openCache(JSON.stringify([user, documentId]), doc);
 const client = new Client({ urls, subject: user, getToken: tokenUrl ? fetchToken : undefined });
 const provider = new YjsProvider(client, documentId, doc, { readOnly });
 

@@ -109,3 +109,45 @@ test("an invalid document ID is shown as an error", async () => {
   await page.goto(`${pageUrl}?${query}`);
   await pollStatus(page).toMatch(/^documentId must be/);
 });
+
+test("a failed write of the cache leaves no gap, with which a reload would delete a saved block", async () => {
+  const page = await openExample("gap");
+  await page.evaluate(
+    () => void window.example.editor.commands.setContent("<blockquote><p>first</p></blockquote>"),
+  );
+  await pollStatus(page).toBe("Saved");
+  await page.evaluate(async () => {
+    const { editor, cache } = window.example;
+    // A transaction on the same store follows the earlier writes.
+    const waitForWrites = () =>
+      new Promise((resolve) => {
+        const transaction = cache.db!.transaction("updates");
+        transaction.objectStore("updates").count().onsuccess = () => setTimeout(resolve);
+      }).catch(() => {});
+    await waitForWrites();
+    // eslint-disable-next-line @typescript-eslint/unbound-method -- It is called with a store as `this`.
+    const { add } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.add = function (value: Uint8Array) {
+      const request = add.call(this, value);
+      if (value.length > 1000) this.transaction.abort();
+      return request;
+    };
+    editor.commands.insertContentAt(8, `<p>${"x".repeat(2000)}</p>`);
+    await waitForWrites();
+    editor.commands.deleteRange({ from: 1, to: 8 });
+    await waitForWrites();
+  });
+  await pollStatus(page).toBe("Saved");
+  const expectedXml = await readStoredXml("gap");
+  await page.reload();
+  await page.waitForFunction(() => window.example);
+  await pollStatus(page).toBe("Saved");
+  expect(await readStoredXml("gap")).toBe(expectedXml);
+});
+
+test("typing is saved after the cache's database has closed", async () => {
+  const page = await openExample("cleared");
+  await page.evaluate(() => window.example.cache.db!.close());
+  await page.keyboard.insertText("typed");
+  await expect.poll(() => readStoredXml("cleared")).toContain("typed");
+});

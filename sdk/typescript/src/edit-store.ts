@@ -14,6 +14,8 @@ export interface EditStore {
    * sends those edits although no session of their document is open.
    */
   listQueues?(): Promise<QueueName[]>;
+  /** Reports whether `documentId` is known to have edits although claimQueues fails. Its sessions are then not saved. */
+  hasKnownEdits?(documentId: string): boolean;
 }
 
 /** The arguments with which a queue was created. */
@@ -29,7 +31,7 @@ export interface EditQueue {
    * waits for the result, and after a failure starts with the same edits, unless they have acks.
    */
   addEdits(edits: PendingEdit[], metadata: QueueMetadata): Promise<void>;
-  /** Receives the edits that are not stored yet, so that it can save them if the page unloads. */
+  /** Receives the edits that are not stored yet, so that it can save them if the page unloads. It may follow `release`. */
   guardEdits?(edits: readonly PendingEdit[], metadata: QueueMetadata): void;
   /** Replaces the metadata of a queue that has edits. */
   setMetadata?(metadata: QueueMetadata): Promise<void>;
@@ -52,6 +54,8 @@ export interface QueueMetadata {
    * overtake. Without it, that may be any older queue.
    */
   adoptedClientIds?: string[];
+  /** The store has refused these edits, which are only in the client's memory. */
+  isUnwritten?: boolean;
   /** Identifies the insertions that the YjsProvider's Y.Doc had at its last edit. */
   stateDigest?: string;
   /** That Y.Doc's `clientID`. The queue's other content is a copy, as of a cache. */

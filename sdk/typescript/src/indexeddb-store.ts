@@ -97,6 +97,11 @@ export class IndexedDbEditStore implements EditStore {
       .map(([documentId, , clientId]) => ({ documentId, clientId }));
   }
 
+  /** A copy may follow batches that the failed database holds, so it is not sent without them. */
+  hasKnownEdits(documentId: string): boolean {
+    return this.backup.listCopies().some(([[copyId]]) => copyId === documentId);
+  }
+
   /** Raises the createdAt of the new `key` above that of every stored queue, since a clock can go back. */
   private async orderQueue(key: QueueKey): Promise<void> {
     const times = (await this.readQueueKeys(getDocumentRange(key[0]))).map(getCreationTime);

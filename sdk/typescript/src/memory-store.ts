@@ -7,6 +7,8 @@ interface MemoryQueue extends QueueName {
   /** Its session has not released it. */
   isLive: boolean;
   claimCount: number;
+  /** Receives `edits` after each operation. */
+  handleChange?: (edits: PendingEdit[]) => void;
 }
 
 /** An EditStore that lasts as long as its client. It passes edits from a closed session to the next one. */
@@ -14,8 +16,19 @@ export class MemoryEditStore implements EditStore {
   /** Oldest first. A queue leaves when it is empty and not live. */
   private readonly queues = new Set<MemoryQueue>();
 
-  createQueue(documentId: string, clientId: string): EditQueue {
-    const stored: MemoryQueue = { documentId, clientId, edits: [], isLive: true, claimCount: 0 };
+  createQueue(
+    documentId: string,
+    clientId: string,
+    handleChange?: MemoryQueue["handleChange"],
+  ): EditQueue {
+    const stored: MemoryQueue = {
+      documentId,
+      clientId,
+      edits: [],
+      isLive: true,
+      claimCount: 0,
+      handleChange,
+    };
     this.queues.add(stored);
     return this.openQueue(stored, () => (stored.isLive = false));
   }
@@ -39,6 +52,7 @@ export class MemoryEditStore implements EditStore {
   private openQueue(stored: MemoryQueue, unlock: () => void): EditQueue {
     const updateQueue = (update: () => unknown) => {
       update();
+      stored.handleChange?.(stored.edits);
       if (stored.edits.length === 0 && !stored.isLive) this.queues.delete(stored);
       return Promise.resolve();
     };

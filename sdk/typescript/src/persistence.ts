@@ -57,7 +57,8 @@ export class Persistence {
   ) {
     this.writer = new QueueWriter(metadata, {
       createQueue: () => storedEdits.createQueue(name),
-      handleUnwritten: (edits) => storedEdits.keepInMemory(name, edits, this.writer.metadata),
+      handleUnwritten: (queue, edits) =>
+        storedEdits.keepInMemory(name, queue, edits, this.writer.metadata),
       mergeEdits: listener.mergeEdits,
       reportFailure: this.reportFailure,
     });

@@ -8,8 +8,8 @@ export interface QueueWriterListener {
   createQueue(): EditQueue;
   /** See EditSource.mergeEdits. */
   mergeEdits(edits: PendingEdit[]): PendingEdit[];
-  /** Receives the edits that the queue lacks at its release. */
-  handleUnwritten(edits: PendingEdit[]): void;
+  /** Receives the edits that `queue` lacks at its release. */
+  handleUnwritten(queue: EditQueue, edits: PendingEdit[]): void;
   reportFailure: (cause: unknown) => void;
 }
 
@@ -77,9 +77,11 @@ export class QueueWriter {
     this.retryWrite();
     while (this.writes) await this.writes;
     this.cancelRetry();
-    this.queue?.release();
+    const { queue } = this;
+    queue?.release();
     this.queue = undefined;
-    if (this.unwrittenEdits.length > 0) this.listener.handleUnwritten([...this.unwrittenEdits]);
+    if (queue && this.unwrittenEdits.length > 0)
+      this.listener.handleUnwritten(queue, [...this.unwrittenEdits]);
   }
 
   private retryWrite(): void {

@@ -83,11 +83,20 @@ export class StoredEdits {
     return (this.store ?? this.memory).createQueue(documentId, clientId);
   }
 
-  /** Keeps the last `edits` of a closed queue, which the store has refused, for as long as the client exists. */
-  keepInMemory(name: QueueName, edits: PendingEdit[], metadata: QueueMetadata): void {
+  /**
+   * Keeps the last `edits` of the queue `closed`, which the store has refused, for as long as the client exists.
+   * They stay guarded against an unload until they are deleted.
+   */
+  keepInMemory(
+    name: QueueName,
+    closed: EditQueue,
+    edits: PendingEdit[],
+    metadata: QueueMetadata,
+  ): void {
     if (!metadata.yjs) return;
-    const queue = this.memory.createQueue(name.documentId, name.clientId);
-    void queue.addEdits(edits, metadata);
+    const guardEdits = (kept: PendingEdit[]) => closed.guardEdits?.(kept, metadata);
+    const queue = this.memory.createQueue(name.documentId, name.clientId, guardEdits);
+    void queue.addEdits(edits, { ...metadata, isUnwritten: true });
     queue.release();
   }
 
@@ -99,7 +108,7 @@ export class StoredEdits {
 
   /** Reports whether the store is known to have unsaved edits of `documentId`, even if it cannot be read. */
   hasReleasedQueues(documentId: string): boolean {
-    return this.releasedClientIds.has(documentId);
+    return this.releasedClientIds.has(documentId) || !!this.store?.hasKnownEdits?.(documentId);
   }
 
   /** Deletes the saved edits of `claimed`. It keeps later ones, because an unloading page's copies reach other tabs late. */

@@ -14,6 +14,7 @@ const MAX_GAP_MS = 1000;
 const FIRST_HANDSHAKE_TIMEOUT_MS = 2500;
 const HANDSHAKE_ROUND_TRIPS = 4;
 const SEARCH_POLL_INTERVAL_MS = 10;
+const TOKEN_REFUSAL_CODE = 4401;
 const ABNORMAL_CLOSE = { code: 1006, reason: "" };
 
 /** The part of a CloseEvent that y-websocket reads. */
@@ -45,6 +46,9 @@ export class FollowingWebSocket {
   /** Between two nodes this is undefined or connecting, while `readyState` stays OPEN: Hocuspocus would queue its messages. */
   private socket?: WebSocket;
   private hasSocketOpened = false;
+  /** `socket` has received nothing, and was dialled long after the provider put its token into the URL. */
+  private mayHaveStaleToken = false;
+  private readonly createdAt = performance.now();
   /** Set between two nodes while the client lets others reconnect first, until the provider sends an update. */
   private isYielding = false;
   private readonly isHocuspocus: boolean;
@@ -126,6 +130,8 @@ export class FollowingWebSocket {
         timeoutMs *= 2;
         continue;
       }
+      // After this close, the provider reconnects with its current token.
+      if (status?.code === TOKEN_REFUSAL_CODE && this.mayHaveStaleToken) return ABNORMAL_CLOSE;
       if (status && isRefusal(status)) return status;
       const yieldMs = this.hasSocketOpened ? connection.getYieldMs() : 0;
       this.isYielding = yieldMs > 0;
@@ -168,9 +174,11 @@ export class FollowingWebSocket {
     const socket = createWebSocket(connection.url.replace(/^http/, "ws") + path, this.protocols);
     this.socket = socket;
     this.hasSocketOpened = false;
+    this.mayHaveStaleToken = performance.now() - this.createdAt > MAX_GAP_MS;
     socket.binaryType = "arraybuffer";
     socket.onerror = () => {}; // A close follows.
     socket.onmessage = (event) => {
+      this.mayHaveStaleToken = false;
       this.recordUpdate(new Uint8Array(event.data as ArrayBuffer));
       this.onmessage?.(event);
     };

@@ -300,3 +300,55 @@ test("every tab stores its pending edits again after the site's data is cleared"
   await connectPage(await openPage());
   for (const id of documentIds) await expect.poll(() => readTexts(id)).toEqual(["first", "second"]);
 });
+
+test("edits that a closed provider has left in memory prompt, and precede those of the next", async () => {
+  const page = await openPage();
+  const isUnloadPrevented = () =>
+    page.evaluate(() => !dispatchEvent(new Event("beforeunload", { cancelable: true })));
+  await page.evaluate((id) => {
+    // eslint-disable-next-line @typescript-eslint/unbound-method -- It is called with a store as `this`.
+    const { put } = IDBObjectStore.prototype;
+    const throwQuotaError = () => {
+      throw new DOMException("injected failure", "QuotaExceededError");
+    };
+    IDBObjectStore.prototype.put = function (batch: { data: Uint8Array }[], key) {
+      return batch.some(({ data }) => data.length > 1000)
+        ? throwQuotaError()
+        : put.call(this, batch, key);
+    };
+    Storage.prototype.setItem = throwQuotaError;
+    app.openDocument(id, "x".repeat(2000));
+  }, getDocumentId());
+  await expect.poll(() => listWarnings(page)).toContain("store_failed");
+  await page.evaluate(() => app.provider.destroy());
+  await expect.poll(() => page.evaluate(() => app.client.exportStoredEdits())).toHaveLength(1);
+  expect(await isUnloadPrevented()).toBe(true);
+
+  await page.evaluate((id) => app.openDocument(id), getDocumentId());
+  await expect.poll(() => page.evaluate(() => app.text.length)).toBe(2000);
+  await page.evaluate(() => ((app.warningCodes.length = 0), app.text.insert(2000, "caption")));
+  await expect.poll(() => listWarnings(page)).toContain("store_failed");
+  expect(await countBatches(page)).toBe(0);
+  await connectPage(page);
+  await page.evaluate(() => app.provider.waitSaved());
+  await expect.poll(isUnloadPrevented).toBe(false);
+});
+
+test("a session is not saved while a copy waits for a database that does not open", async () => {
+  const page = await openPage();
+  await fillQuota(page);
+  await openSession(page, ["copied"]);
+  await page.reload();
+  await page.evaluate(() => {
+    indexedDB.open = () => {
+      throw new DOMException("injected failure", "UnknownError");
+    };
+  });
+  await startClient(page);
+  await openSession(page);
+  await expect.poll(() => listWarnings(page)).toContain("store_failed");
+  expect(await page.evaluate(() => window.session.state.isSaved)).toBe(false);
+  await page.evaluate(() => Reflect.deleteProperty(indexedDB, "open"));
+  await saveSession(page);
+  expect(await readTexts()).toEqual(["copied"]);
+});

@@ -5,6 +5,7 @@ import type { WebSocket } from "ws";
 import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 import { repositoryDirectory } from "../../../web/testing/cluster.ts";
+import { sleep } from "../src/async.ts";
 import type { Client } from "../src/index.ts";
 import { chooseSite, computeTakeoverDelayMs, type Situation } from "../src/standby-rules.ts";
 import { StandbyKeeper, type StandbyOptions } from "../src/standby.ts";
@@ -135,4 +136,18 @@ test("only the connection that replaces a failed one delays its standby", async 
   await expect
     .poll(() => listOptions().slice(-2))
     .toMatchObject([{ isAfterFailure: true }, { isAfterFailure: false }]);
+});
+
+test("a socket that has waited for a node lets its provider retry after a refused token", async () => {
+  const node = await MockNode.start("paris");
+  node.server.on("connection", (socket, { url }) => url!.startsWith("/yjs/") && socket.close(4401));
+  const client = createClient({ sites: [] });
+  const getCloseCode = () => {
+    const socket = new (client.createYjsWebSocketClass())("ws://ignored/yjs/notes?token=old");
+    return new Promise((resolve) => (socket.onclose = ({ code }) => resolve(code)));
+  };
+  const firstCode = getCloseCode();
+  await sleep(1100);
+  client.setSites([node.describeSite()]);
+  expect([await firstCode, await getCloseCode()]).toEqual([1006, 4401]);
 });

@@ -1,5 +1,5 @@
 /** restoreVersion and updateYDoc beside other edits and faults. */
-import { expect, onTestFinished, test, vi } from "vitest";
+import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 import * as Y from "yjs";
 import { FaultProxy } from "../../../web/testing/proxy.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
@@ -50,6 +50,21 @@ test("a restore reverts an earlier edit that its provider has not received", asy
   expect([text.toJSON(), await readStoredText()]).toEqual(["plan", "plan"]);
 });
 
+test("a restore reverts an earlier edit that its provider is still downloading", async () => {
+  await replaceContent();
+  const proxy = await FaultProxy.start(getCluster().getNode("paris").client_url);
+  onTestFinished(() => proxy.close());
+  const client = createClient({ sites: [{ name: "paris", urls: [proxy.url] }] });
+  const provider = new YjsProvider(client, getDocumentId(), new Y.Doc());
+  onTestFinished(() => provider.doc.destroy());
+  await provider.waitSynced();
+  proxy.bytesPerSecond = 8 << 20;
+  const insertImport = (doc: Y.Doc) => doc.getText().insert(0, "x".repeat(12 << 20));
+  await createAdminClient().updateYDoc(getDocumentId(), insertImport);
+  await provider.restoreVersion(1);
+  expect(await readStoredText()).toHaveLength("plan".length);
+});
+
 test("a restore waits for, and reverts, the caller's unsaved changes", async () => {
   await replaceContent();
   const { provider, text } = await openSyncedEditor();
@@ -90,10 +105,10 @@ test("a restore succeeds while another user types", async () => {
   expect([storedText.replaceAll("!", ""), storedText.length]).toEqual(["plan", 24]);
 });
 
-test.fails(
-  "a restore that is called during the upload of a large one does not repeat it",
-  async () => {
-    const length = 5 << 20;
+describe("a restore that is called during the upload of a large one", () => {
+  const length = 5 << 20;
+  let storedLength: number;
+  beforeEach(async () => {
     await replaceContent("x".repeat(length));
     const [first, second] = [await openSyncedEditor(), await openSyncedEditor("london")];
     const upload = first.client.uploadYjsUpdate.bind(first.client);
@@ -103,9 +118,10 @@ test.fails(
       return upload(...parameters);
     };
     await first.provider.restoreVersion(1).catch(() => {});
-    expect(await readStoredText()).toHaveLength(length);
-  },
-);
+    storedLength = (await readStoredText()).length;
+  });
+  test.fails("does not repeat it", () => expect(storedLength).toBe(length));
+});
 
 function revertChange(doc: Y.Doc, change: () => void): void {
   const earlier = new Y.Doc({ gc: false });

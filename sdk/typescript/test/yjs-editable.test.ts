@@ -190,3 +190,24 @@ test("over seeded caches and stored queues, what is typed offline is kept if tha
   }
   expect(Math.min(counts.editable, counts.readOnly)).toBeGreaterThan(5);
 });
+
+test("half of a change from a cache with a gap is refused, and not sent", async () => {
+  const [author, doc] = [new Y.Doc(), new Y.Doc()];
+  const saved = captureTransaction(author, () => author.getText().insert(0, "old"));
+  await appendUpdates([saved]);
+  author.getText("paste").insert(0, "too large for the cache");
+  const replacement = captureTransaction(author, () => {
+    author.getText().delete(0, 3);
+    author.getText().insert(0, "new");
+  });
+  for (const update of [saved, replacement]) Y.applyUpdate(doc, update, "cache");
+  const { provider, client } = openEditor("paris", doc);
+  await provider.waitSynced();
+  const refusal = { code: "missing_yjs_dependency" };
+  expect(provider.state).toMatchObject({ isSaved: false, isEditable: false, refusal });
+  expect((await client.readYDoc(getDocumentId())).getText().toJSON()).toBe("old");
+
+  Y.applyUpdate(doc, Y.encodeStateAsUpdate(author), "another provider");
+  await provider.waitSaved();
+  expect((await client.readYDoc(getDocumentId())).getText().toJSON()).toBe("new");
+});

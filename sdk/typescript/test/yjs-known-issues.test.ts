@@ -83,6 +83,26 @@ describe("an editor ignores isEditable beside a stored deletion", () => {
   test.fails("its typing is kept", () => expect(text).toContain("typed"));
 });
 
+describe("a cache lacks an insertion, and has the deletion of its neighbour", () => {
+  beforeEach(async () => {
+    const [author, doc] = [new Y.Doc(), new Y.Doc()];
+    const getQuotation = (owner: Y.Doc) => owner.getArray<Y.Array<string>>("blocks").get(0);
+    const updates = [
+      () => author.getArray("blocks").push([Y.Array.from(["first"])]),
+      () => getQuotation(author).push(["too large for the cache"]),
+      () => getQuotation(author).delete(0),
+    ].map((change) => captureTransaction(author, change));
+    for (const update of updates) await appendUpdate(update);
+    const { provider } = openEditor("paris", doc);
+    for (const update of updates.toSpliced(1, 1)) Y.applyUpdate(doc, update, "cache");
+    // Tiptap does this when it renders.
+    if (getQuotation(doc).length === 0) doc.getArray("blocks").delete(0);
+    await provider.waitSaved();
+    text = JSON.stringify((await createAdminClient().readYDoc(getDocumentId())).getArray("blocks"));
+  });
+  test.fails("the insertion stays", () => expect(text).toContain("too large"));
+});
+
 describe("the store has a queue without an author", () => {
   beforeEach(async () => {
     const store = new FixedStore(getDocumentId(), [[encodeText("draft", 1)]], null);

@@ -130,10 +130,21 @@ export class ChangeTracker {
     this.persistence?.recordEdit({ clientSeq, data });
   }
 
-  /** Queues at least one update from the local store, which the Y.Doc has integrated. */
-  queueRestoredUpdates(updates: Update[], handleSaved?: () => void): void {
-    for (const { data, changes } of updates) this.addUpdate({ data, changes, isNew: false });
-    this.queue.get(this.queuedCount - 1)!.handleSaved = handleSaved;
+  /**
+   * Queues at least one update from the local store, which the Y.Doc has integrated. With `isUnwritten` it stores
+   * them again, because later updates must not be in the store without them.
+   */
+  queueRestoredUpdates(updates: Update[], handleSaved?: () => void, isUnwritten = false): void {
+    for (const [index, { data, changes }] of updates.entries()) {
+      const clientSeq = this.queuedCount + 1;
+      const needsWrite = isUnwritten && !changes.subtract(this.queued).isEmpty;
+      if (needsWrite) this.persistence?.recordEdit({ clientSeq, data });
+      const handleUpdateSaved = () => {
+        if (needsWrite) this.persistence?.recordAck(clientSeq);
+        if (index === updates.length - 1) handleSaved?.();
+      };
+      this.addUpdate({ data, changes, isNew: false, handleSaved: handleUpdateSaved });
+    }
   }
 
   private addUpdate(update: QueuedUpdate): void {

@@ -8,6 +8,7 @@ import type { PendingEdit } from "../outbox.ts";
 import type { Page } from "../protocol.ts";
 import type { Session } from "../session.ts";
 import type { SessionState } from "../state.ts";
+import { CacheGapDetector } from "./cache-gap.ts";
 import { ChangeTracker } from "./change-tracker.ts";
 import { CompactionTrigger } from "./compaction.ts";
 import { ConflictDetector } from "./conflicts.ts";
@@ -61,6 +62,7 @@ export class DocumentSync {
   private readonly sender: UpdateSender;
   private readonly compaction: CompactionTrigger;
   private readonly detector: ConflictDetector;
+  private readonly cacheGap: CacheGapDetector;
   private readonly restored: RestoredUpdates;
   /** The updates of pages, until the session is synced. An editor would act on an earlier state. */
   private receivedUpdates: Update[] = [];
@@ -100,6 +102,7 @@ export class DocumentSync {
     const session = (this.session = client.openSession(documentId, { readOnly }, { yjs, source }));
     this.tracker = new ChangeTracker(doc, session.persistence);
     this.detector = new ConflictDetector(doc, documentId, () => this.tracker.listUpdates());
+    this.cacheGap = new CacheGapDetector(doc, this.tracker);
     this.restored = new RestoredUpdates(doc, this.tracker, this.detector, reportWarning);
     guardContent(doc, reportWarning);
     this.compaction = new CompactionTrigger(
@@ -139,6 +142,7 @@ export class DocumentSync {
     doc.on("destroy", this.handleDocDestroy);
     const changes = getDocumentChanges(doc);
     this.tracker.recordChanges(changes);
+    this.cacheGap.recordForeignDeletions(changes.deletions);
     // Other content is from a cache. A subdocument takes its parent's client ID when it is added.
     const ownIds = new IdSet();
     ownIds.addRange(doc.clientID, 0, Y.getState(doc.store, doc.clientID));
@@ -155,11 +159,18 @@ export class DocumentSync {
     // Before the first sync, the document may turn out to have what a cache has loaded.
     const readOnlyRefusal =
       session.readOnly && this.hasSynced && hasUnsavedChanges ? READ_ONLY_REFUSAL : undefined;
+    const gapRefusal = this.hasSynced ? this.cacheGap.refusal : undefined;
     return {
       isSynced,
       isSaved: !hasUnsavedChanges && !session.persistence?.isRestoring,
       pendingCount: tracker.queuedCount - tracker.savedCount + restored.pendingCount,
-      refusal: conflict ?? this.sender.refusal ?? restored.refusal ?? refusal ?? readOnlyRefusal,
+      refusal:
+        conflict ??
+        gapRefusal ??
+        this.sender.refusal ??
+        restored.refusal ??
+        refusal ??
+        readOnlyRefusal,
       error,
     };
   }
@@ -167,7 +178,8 @@ export class DocumentSync {
   /** A change of the Y.Doc could never be saved, or could be deleted by an edit that waits in the store. */
   get losesTyping(): boolean {
     const isDeleted = hasErrorCode(this.session.state.error, "deleted");
-    return isDeleted || !!this.detector.conflict || this.restored.deletesShownContent;
+    const isRefused = !!(this.detector.conflict ?? this.cacheGap.refusal);
+    return isDeleted || isRefused || this.restored.deletesShownContent;
   }
 
   /** Unlike `state.isSaved`, this ignores a local store that has not been read. */
@@ -240,8 +252,12 @@ export class DocumentSync {
     this.tracker.recordChanges(changes);
     // An update without an origin is an import. Those of a cache can wait there until the sync.
     if (transaction.local || transaction.origin === null) this.newChanges ??= new Changes();
-    if (transaction.local) this.newChanges!.addAll(changes);
-    else if (transaction.origin !== this.context.origin) this.isReleaseDue = true;
+    if (transaction.local) {
+      this.newChanges!.addAll(changes);
+    } else if (transaction.origin !== this.context.origin) {
+      this.cacheGap.recordForeignDeletions(changes.deletions);
+      this.isReleaseDue = true;
+    }
   };
 
   /** After an exception in a listener of "update", Yjs reports no transaction of that Y.Doc again. */
@@ -282,7 +298,7 @@ export class DocumentSync {
     const { readOnly, state } = this.session;
     try {
       if (readOnly || hasErrorCode(state.error, "closed", "deleted")) this.tracker.pruneChanges();
-      else this.tracker.queueChanges(newChanges);
+      else if (!this.cacheGap.refusal) this.tracker.queueChanges(newChanges);
     } catch (cause) {
       this.handleEncodingFailure(cause);
     }

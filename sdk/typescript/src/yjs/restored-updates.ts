@@ -24,6 +24,8 @@ interface RestoredQueue {
   updates: RestoredUpdate[];
   /** The session may have received content that its queue does not contain. */
   wasOpened: boolean;
+  /** See QueueMetadata.isUnwritten. */
+  isUnwritten?: boolean;
   /** See QueueMetadata.stateDigest. */
   stateDigest?: string;
   /** What the authors of this queue and of the earlier ones have inserted, and not saved. */
@@ -80,6 +82,7 @@ export class RestoredUpdates {
       clientId,
       updates: held,
       wasOpened,
+      isUnwritten: metadata?.isUnwritten,
       stateDigest: metadata?.stateDigest,
       drafts,
       saved,
@@ -191,7 +194,7 @@ export class RestoredUpdates {
     if (applied.length === 0) return;
     queue.updates = queue.updates.slice(applied.length);
     const handleSaved = queue.updates.length === 0 ? queue.saved.resolve : undefined;
-    this.tracker.queueRestoredUpdates(applied, handleSaved);
+    this.tracker.queueRestoredUpdates(applied, handleSaved, queue.isUnwritten);
   }
 
   private reportQueue(queue: RestoredQueue): void {
