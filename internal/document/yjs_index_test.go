@@ -192,6 +192,19 @@ func TestDocumentThatWasStoredBeyondTheLimitOfPendingInsertionsIsServed(t *testi
 	require.Equal(t, stored, f.listData(0)[:len(stored)])
 }
 
+func TestEditWithManyYjsClientsIsIndexedInSeveralTurns(t *testing.T) {
+	const clientCount = 100_000
+	f := newFixture(t)
+	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"), encodeReplacement(1, 1, "b"))
+	f.requireAppend(codeOK, yjstest.EncodeClients(100, clientCount, 1, 0))
+	commands := f.listCommands()
+	var symptom error
+	if checkpoint := commands[len(commands)-1].YjsCheckpoint; len(checkpoint.GetFrontier()) > clientCount {
+		symptom = errors.New("the turn that accepted the edit has added all its clients to the index, and encoded them")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
 func TestReplacementThatAnEarlierReleaseStoredWithoutItsBaseIsNotServedInPart(t *testing.T) {
 	f := newUnfinalizedFixture(t)
 	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"), encodeReplacement(1, 2, "c"))

@@ -99,7 +99,7 @@ test(
       const history = generateHistory(random, shape);
       const documentId = `repeated-${seed}`;
       const update = Y.mergeUpdates(history.changes);
-      expect(await sendRequest("PATCH", `/yjs/${documentId}`, update)).toBe(200);
+      expect(await sendRequest("PATCH", `/yjs/${documentId}?gc=true`, update)).toBe(200);
       return { ...history, seed, random, shape, documentId };
     };
     const histories: Awaited<ReturnType<typeof storeHistory>>[] = [];
