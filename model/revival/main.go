@@ -26,10 +26,13 @@ var (
 	linearScope          = scope{maxRevivalCount: 3, maxWriteCount: 3, maxSwapCount: 3}
 	forkedScope          = scope{maxRevivalCount: 2, maxWriteCount: 3, maxSwapCount: 4, allowsForks: true}
 	equalGenerationScope = scope{maxRevivalCount: 2, maxWriteCount: 3, maxSwapCount: 4, allowsForks: true, replacesSurvivors: true}
+	tailScope            = scope{maxRevivalCount: 2, maxWriteCount: 3, maxSwapCount: 2, allowsForks: true, allowsTails: true}
 
 	shortExperiments = []experiment{
 		{"the product", rules{}, linearScope, ""},
 		{"the product, with forks", rules{}, forkedScope, ""},
+		{"the product, with uncommitted entries", rules{}, tailScope, ""},
+		{"a revival commits its survivor's whole log", rules{commitsTail: true}, tailScope, displacedEdits},
 		{"release 0.3.0", rules{isRelease030: true}, linearScope, displacedEdits},
 		{"release 0.3.0", rules{isRelease030: true}, linearScope, erasedEdits},
 		{"void disks claim", rules{voidDisksClaim: true}, linearScope, deletedIDServes},
@@ -48,6 +51,7 @@ var (
 	longExperiments = []experiment{
 		{"the product", rules{}, scope{maxRevivalCount: 3, maxWriteCount: 3, maxSwapCount: 4}, ""},
 		{"the product, with forks", rules{}, scope{maxRevivalCount: 3, maxWriteCount: 3, maxSwapCount: 3, allowsForks: true}, ""},
+		{"the product, with uncommitted entries", rules{}, scope{maxRevivalCount: 2, maxWriteCount: 3, maxSwapCount: 4, allowsForks: true, allowsTails: true}, ""},
 	}
 )
 

@@ -9,7 +9,7 @@ type rules struct {
 	// The other fields each break one rule.
 	voidDisksClaim, revivalsAreNumbered, recoversWhileIncomplete, createsWhileIncomplete bool
 	conflictsErase, trustsPeers, everyTombstoneErases, conflictsKeep, voidDisksServe     bool
-	voidDisksTrustPeers, queriesOmitLineage                                              bool
+	voidDisksTrustPeers, queriesOmitLineage, commitsTail                                 bool
 }
 
 // isVoid reports whether the mounted disk of n lacks a revival for which n has reported.

@@ -93,6 +93,8 @@ type disk struct {
 	replica   replica
 	setAside  [2]replica
 	tombstone record
+	// dormant is a prepared group that has not started.
+	dormant record
 	// reportedNumber and lineage are those of the last revival for which this disk has reported.
 	reportedNumber uint8
 	lineage        bitSet
@@ -107,8 +109,12 @@ type node struct {
 // shard is the state of the home shard, or of a replica from which it can be revived.
 type shard struct {
 	registered record
-	lineage    bitSet
-	isRegained bool
+	// uncommitted is a creation or replacement in the log of a survivor, which does not know whether it has committed.
+	uncommitted record
+	// unconfirmed is such a creation after a revival. No reader sees it.
+	unconfirmed record
+	lineage     bitSet
+	isRegained  bool
 	// isTentative is only for the rule of release 0.3.0.
 	isTentative bool
 }

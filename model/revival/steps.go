@@ -26,6 +26,8 @@ type scope struct {
 	allowsForks bool
 	// replacesSurvivors gives the survivor of a document's revival a new replica ID, so only equal generations share IDs.
 	replacesSurvivors bool
+	// allowsTails gives the survivor of the home shard an uncommitted entry.
+	allowsTails bool
 }
 
 // transition is one step that is being applied to a copy of a state.
@@ -56,6 +58,9 @@ var steps = []step{
 	{name: "reads the home shard", apply: (*transition).readHomeShard},
 	{name: "hears from the other node", apply: (*transition).receiveRecords},
 	{name: "recovers from the other node's voters", apply: (*transition).recoverFromPeers},
+	{name: "prepares a group that only the survivor logs", apply: (*transition).logOverwrittenGroup},
+	{name: "starts its dormant replica", apply: (*transition).startDormant},
+	{name: "the survivor logs the registration without its commit", isGlobal: true, apply: (*transition).logRegistration},
 	{name: "the survivor catches up", isGlobal: true, apply: func(t *transition, _ *node) bool { t.survivor = t.shard; return true }},
 	{name: "the home shard is revived", isGlobal: true, apply: func(t *transition, _ *node) bool { return t.reviveShard(t.survivor, t.revivalNumber) }},
 	{name: "the home shard is revived from before its last revival", isGlobal: true, apply: (*transition).forkShard},
@@ -283,11 +288,12 @@ func (t *transition) reviveShard(survivor shard, survivorNumber uint8) bool {
 		t.oldSurvivor, t.oldRevivalNumber = shard{}, 0
 	}
 	t.shard.lineage |= 1 << id
+	t.applyTail()
 	t.survivor, t.isIncomplete = t.shard, true
 	t.isDeletionFinal = t.isDeletionFinal && survivor.registered.isDeleted
 	t.wasDeletionFinal = t.allowsForks && t.isDeletionFinal
 	t.visitReplicas(func(_ *disk, held *replica) {
-		held.isAbandoned = held.isAbandoned && !held.isSameHistory(survivor.registered)
+		held.isAbandoned = held.isAbandoned && !held.isSameHistory(t.shard.registered) && !held.isSameHistory(t.shard.unconfirmed)
 		held.wasAbandoned = t.allowsForks && held.isAbandoned
 	})
 	return t.revivalNumber <= t.maxRevivalCount
@@ -326,6 +332,7 @@ func (t *transition) completeRevival(*node) bool {
 		return false
 	}
 	t.isIncomplete = false
+	t.registerUnconfirmed()
 	t.visitReplicas(func(stored *disk, held *replica) {
 		held.isAbandoned = held.isAbandoned || stored.reportedNumber != t.revivalNumber && !held.isSameHistory(t.shard.registered)
 	})
