@@ -24,6 +24,8 @@ const (
 	stopPrefix = "b"
 	// deletionMarkPrefix and a name hold a wire.DeletionMark.
 	deletionMarkPrefix = "m"
+	// unconfirmedPrefix and a key hold the wire.Record of a creation that unconfirmed.go describes.
+	unconfirmedPrefix = "p"
 	// summaries.go describes these.
 	summaryPrefix, changePrefix, segmentChangePrefix = "s", "c", "t"
 )
@@ -53,6 +55,7 @@ type Shard struct {
 	// observeDeletion is nil except at the owner, and hasNewDeletion says that it is due.
 	observeDeletion func()
 	hasNewDeletion  bool
+	unconfirmed     unconfirmedCreations
 }
 
 type proposal struct {
@@ -66,7 +69,7 @@ type proposal struct {
 func NewShard(replica *replication.Replica) *Shard {
 	stored, _ := replica.Values().Get(countName)
 	recordCount, _ := binary.Uvarint(stored)
-	return &Shard{replica: replica, recordCount: recordCount, unappliedCounts: map[string]int{}}
+	return &Shard{replica: replica, recordCount: recordCount, unappliedCounts: map[string]int{}, unconfirmed: loadUnconfirmed(replica)}
 }
 
 // RecordCount returns the number of registered keys.
@@ -163,8 +166,9 @@ func (s *Shard) Apply(entry *wire.Entry) {
 	if s.applyIfVerified(entry) {
 		// Applied again, it would replace the records of later entries.
 		s.replica.LimitReplay(1)
-	} else {
+	} else if !s.unconfirmed.skippedIndexes[entry.Index] {
 		command := disk.Decode[wire.ShardCommand](entry.Data)
+		s.removeUnconfirmed(command.Create)
 		s.applying = stamp{position: entry.Index, timeMs: command.TimeMs}
 		if registered = s.applyCommand(command); command.IsResolved {
 			s.replica.LimitReplay(1)

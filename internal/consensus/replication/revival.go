@@ -7,7 +7,14 @@ import (
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 )
+
+// RevivalPreparer is a StateMachine whose commands may be harmful if the lost voters have overwritten them.
+type RevivalPreparer interface {
+	// PrepareRevival receives the commands that the replica has not seen commit, before a revival passes them to Apply.
+	PrepareRevival(uncommitted []*wire.Entry, env *host.Environment)
+}
 
 // Revive makes the replica of key the only voter of its group and applies its whole log, in one
 // atomic write. The caller has established that no quorum can ever form again, and syncs before it
@@ -20,6 +27,10 @@ func (e *Engine) Revive(key string, request *wire.Revive) (*Replica, error) {
 	r.unloadFromMemory()
 	previous, next := r.Configuration(), r.Configuration().CloneVT()
 	next.Deleted = hasCommittedDeletion(r.state, r.log.Unapplied())
+	if preparer, isPreparer := r.StateMachine().(RevivalPreparer); isPreparer {
+		isOmitted := func(entry *wire.Entry) bool { return entry.Index <= r.state.Commit || !isCommand(entry) }
+		preparer.PrepareRevival(slices.DeleteFunc(slices.Clone(r.log.Unapplied()), isOmitted), e.env)
+	}
 	r.core.ForceCommit(request.Term)
 	r.drainOutbox()
 	for r.core.HasCommittedEntries() {

@@ -40,6 +40,9 @@ func (e *Executor) IsListingIncomplete(shardKey string) bool {
 // CheckShardRequest refuses a request whose answer would take a name for free that a node may still register,
 // or that starts a generation which the shard may have issued before its revival.
 func (e *Executor) CheckShardRequest(shardKey string, shard *directory.Shard, request *wire.Request) *wire.Error {
+	if refusal := e.Directory.RegisterUnconfirmed(shard); refusal != nil {
+		return refusal
+	}
 	command := request.GetShardCommand()
 	key := cmp.Or(command.GetCreate().GetKey(), command.GetAbort().GetKey(), request.GetShardRead().GetKey())
 	revival := e.Membership.GetEntry(directory.RevivalKeyPrefix + shardKey)
