@@ -122,7 +122,7 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	status.Version, status.UptimeSeconds = version.Get(), uint32(now.Seconds())
 	status.MaxClusterVersion = uint32(m.Env.GetMaxClusterVersion())
 	status.NetworkWarning = m.Env.NetworkWarning
-	status.RefusedRepairBytes = m.Migrator.GetRefusedRepairBytes()
+	status.RefusedRepairBytes = uint32(min(m.Migrator.GetRefusedRepairBytes(), math.MaxUint32))
 	status.SafeToStop = census.isSafeToStop
 	status.Splits = uint32(census.Splits)
 	status.UnderReplicatedSplits = uint32(census.UnderReplicatedSplits)

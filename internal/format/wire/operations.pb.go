@@ -1146,7 +1146,7 @@ type NodeStatus struct {
 	// Closed y-websocket connections whose updates only this node has.
 	QueuedConnections uint32 `protobuf:"varint,72,opt,name=queued_connections,json=queuedConnections,proto3" json:"queued_connections,omitempty"`
 	// If not 0, the size of the last replica whose repair the node has refused within two minutes, for lack of disk space.
-	RefusedRepairBytes uint64 `protobuf:"varint,570,opt,name=refused_repair_bytes,json=refusedRepairBytes,proto3" json:"refused_repair_bytes,omitempty"`
+	RefusedRepairBytes uint32 `protobuf:"varint,570,opt,name=refused_repair_bytes,json=refusedRepairBytes,proto3" json:"refused_repair_bytes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1398,7 +1398,7 @@ func (x *NodeStatus) GetQueuedConnections() uint32 {
 	return 0
 }
 
-func (x *NodeStatus) GetRefusedRepairBytes() uint64 {
+func (x *NodeStatus) GetRefusedRepairBytes() uint32 {
 	if x != nil {
 		return x.RefusedRepairBytes
 	}
@@ -2045,7 +2045,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x13restoring_documents\x18F \x01(\rR\x12restoringDocuments\x12\x17\n" +
 	"\acut_off\x18G \x01(\bR\x06cutOff\x12-\n" +
 	"\x12queued_connections\x18H \x01(\rR\x11queuedConnections\x121\n" +
-	"\x14refused_repair_bytes\x18\xba\x04 \x01(\x04R\x12refusedRepairBytes\"\x9b\x01\n" +
+	"\x14refused_repair_bytes\x18\xba\x04 \x01(\rR\x12refusedRepairBytes\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +

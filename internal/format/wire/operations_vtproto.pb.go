@@ -6503,7 +6503,7 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RefusedRepairBytes |= uint64(b&0x7F) << shift
+				m.RefusedRepairBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
