@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 func newHTTPAppend(clientID string, clientSeq uint64) *wire.Request {
@@ -130,17 +128,36 @@ func TestStartedAttemptOfAWriterThatHasPassedTheEvictedCountHasNoEffectAfterItsR
 // A document that does not exist has no log for a fence.
 func TestStartedAttemptHasNoEffectAfterAMissingDocumentRefusesItsRepetition(t *testing.T) {
 	s := newEmptyScript(t, newScriptConfig())
-	newRequest := func() *wire.Request {
-		request := newHTTPAppend("writer", 2)
-		request.GetAppend().RequiresDocument = true
-		return request
-	}
-	deliver := s.startDelayedAppend(newRequest(), anySite)
-	require.Equal(t, wire.ErrorCode_ERROR_CODE_NOT_FOUND, s.Submit(s.getNode("A"), s.id, newRequest()).Error.GetCode())
+	deliver := s.startDelayedAppend(newDependentAppend(), anySite)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_NOT_FOUND, s.Submit(s.getNode("A"), s.id, newDependentAppend()).Error.GetCode())
 	require.Nil(t, s.appendAt("A", "writer", 1))
-	var symptom error
-	if deliver() == nil {
-		symptom = errors.New("the edit was applied after the refusal of its repetition")
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.NotNil(t, deliver(), "the edit was applied after the refusal of its repetition")
+	s.RunFor(10 * time.Second)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_GAP, s.appendAt("A", "writer", 3).GetCode())
+	require.Nil(t, s.Submit(s.getNode("G"), s.id, newDependentAppend()).Error)
+}
+
+// G finds the document in time, so only the delay of the refusal keeps the two answers consistent.
+func TestMissingDocumentRefusesNoRepetitionOfAnAttemptThatFindsIt(t *testing.T) {
+	s := newEmptyScript(t, newScriptConfig())
+	deliver := s.startDelayedAppend(newDependentAppend(), anySite)
+	var repetition *wire.Response
+	s.submitRequest(s.getNode("A"), newDependentAppend(), func(response *wire.Response) { repetition = response })
+	s.RunFor(time.Second)
+	require.Nil(t, s.appendAt("B", "writer", 1))
+	deliver()
+	require.True(t, s.RunUntil(10*time.Second, func() bool { return repetition != nil }))
+	require.True(t, repetition.Error == nil || repetition.Error.IsRetryable(), "%v", repetition.Error)
+}
+
+func TestAppendThatNeedsItsDocumentSucceedsAtANodeThatDoesNotKnowIt(t *testing.T) {
+	s := newEmptyScript(t, newScriptConfig())
+	require.Nil(t, s.appendAt("A", "writer", 1))
+	require.Nil(t, s.Submit(s.getNode("G"), s.id, newDependentAppend()).Error)
+}
+
+func newDependentAppend() *wire.Request {
+	request := newHTTPAppend("writer", 2)
+	request.GetAppend().RequiresDocument = true
+	return request
 }

@@ -64,6 +64,8 @@ type Manager struct {
 	fenceCounts map[fenceID]uint64
 	// knownSeqs holds a recent seq of the few documents that need one for an anonymous append.
 	knownSeqs map[string]uint64
+	// existingKeys holds documents that are known to exist, although this node has no record of them. Its values are 0.
+	existingKeys map[string]uint64
 	// linkCounts is the number of subscriptions, in either direction, on the link to each peer.
 	linkCounts      link.WatchCounts
 	interestVersion uint64
@@ -78,7 +80,7 @@ func NewManager(env *host.Environment, links *link.Manager, ring *overlay.Overla
 	m := &Manager{
 		env: env, links: links, overlay: ring, router: router, handler: handler, interestVersion: env.BootID >> (64 - versionBits),
 		feeds: map[feedID]*feed{}, linkCounts: link.WatchCounts{}, slowLog: timing.NewLog(env),
-		fenceCounts: map[fenceID]uint64{}, knownSeqs: map[string]uint64{},
+		fenceCounts: map[fenceID]uint64{}, knownSeqs: map[string]uint64{}, existingKeys: map[string]uint64{},
 	}
 	m.cache = cache.New(env, cache.Sources{ReadReplica: handler.ReadReplica, ChooseUpstream: m.chooseUpstream, HasForeignDocument: handler.HasForeignDocument})
 	m.localPages.timer = env.Clock.NewTimer(m.localPages.publishPages)
@@ -109,6 +111,9 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 	}
 	respond := func(response *wire.Response, _ *link.Peer) {
 		response.Error = checkHistory(request.HistoryId, response)
+		if len(response.Acks) > 0 {
+			m.recordExistence(key)
+		}
 		if !response.IsInterim {
 			m.slowLog.RecordResponse(logged, response)
 		}
@@ -116,6 +121,10 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 	}
 	if response := m.readLocalRange(key, request); response != nil {
 		m.env.Clock.Schedule(0, func() { done(response) })
+		return
+	}
+	if request.GetAppend().GetRequiresDocument() && request.HistoryId == 0 {
+		m.submitToExisting(key, request, respond)
 		return
 	}
 	if request.GetRead() == nil {

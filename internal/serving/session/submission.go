@@ -17,7 +17,7 @@ const (
 	siteRetryDelay = 10 * time.Millisecond
 	// routerMargin lets the router report a timeout first, because it knows the cause.
 	routerMargin = 50 * time.Millisecond
-	// maxCachedCount bounds Manager.fenceCounts and Manager.knownSeqs. A missing entry costs one round trip to the owner.
+	// maxCachedCount bounds Manager.fenceCounts, Manager.knownSeqs and Manager.existingKeys. A missing entry costs one round trip to the owner.
 	maxCachedCount = 1 << 14
 )
 
@@ -48,6 +48,18 @@ type submission struct {
 // submitToSite runs a request of this gateway. Only here may a request get a newer fence count, which
 // keeps the attempts of an answered request fenced wherever they still are (I11).
 func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
+	m.loadFenceCount(key, request)
+	m.submitWithFenceCount(key, request, done)
+}
+
+// loadFenceCount must precede every wait of request, during which the gateway could learn the count of a fence that is to exclude it.
+func (m *Manager) loadFenceCount(key string, request *wire.Request) {
+	if !request.IsFencedByClient {
+		request.FenceCount = m.fenceCounts[getFenceID(key, request)]
+	}
+}
+
+func (m *Manager) submitWithFenceCount(key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
 	failure := m.handler.CheckReady()
 	if failure == nil && request.Residency != nil && !m.env.ClusterVersion.IsFinalized() {
 		failure = cmp.Or(m.handler.CheckClusterVersion(),
@@ -60,17 +72,14 @@ func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wir
 	m.router.AssignRequestID(request)
 	submitted := submission{manager: m, key: key, request: request, done: done, receivedAt: m.env.Clock.Now() - request.GetElapsed()}
 	submitted.isRepetition, submitted.submittedAt = request.HasAbandonedAttempt, m.env.Clock.Now()
-	if !request.IsFencedByClient {
-		request.FenceCount = m.fenceCounts[submitted.getFenceID()]
-	}
 	if edits := request.GetAppend(); edits.GetIsAnonymous() {
 		edits.KnownSeq = new(m.knownSeqs[key])
 	}
 	submitted.sendAttempt()
 }
 
-func (s submission) getFenceID() fenceID {
-	return fenceID{s.key, s.request.GetAppend() != nil || s.request.GetRead() != nil}
+func getFenceID(key string, request *wire.Request) fenceID {
+	return fenceID{key, request.GetAppend() != nil || request.GetRead() != nil}
 }
 
 func (s submission) getRemainingTime() time.Duration {
@@ -128,7 +137,7 @@ func (s submission) handleResponse(response *wire.Response, responder *link.Peer
 	failure := response.Error
 	isFenced := failure.GetCode() == wire.ErrorCode_ERROR_CODE_FENCED
 	if isFenced || response.FenceCount != 0 {
-		cacheNumber(s.manager.fenceCounts, s.getFenceID(), response.FenceCount)
+		cacheNumber(s.manager.fenceCounts, getFenceID(s.key, s.request), response.FenceCount)
 	}
 	if isFenced && !s.request.IsFencedByClient {
 		if s.manager.env.Clock.Now() >= s.receivedAt+timeouts.RequestDeadline {
