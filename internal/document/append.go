@@ -132,6 +132,9 @@ func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival
 	if request.IsAnonymous {
 		command.AnonymousCount++
 	}
+	if request.Attempt != nil {
+		s.pipeline.forgetAccepted(request) // At once, because refuseRequest relies on it.
+	}
 	s.ReleaseParked()
 	return edit.Seq, nil
 }

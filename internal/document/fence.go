@@ -37,7 +37,7 @@ type Attempt struct {
 func (s *Split) NeedsFencing(request *wire.Request) bool {
 	switch request.Operation.(type) {
 	case *wire.Request_Append, *wire.Request_Snapshot:
-		return request.HasAbandonedAttempt || s.IsFenced(request) || isRepeatedByClient(request.GetAppend())
+		return request.HasAbandonedAttempt || s.IsFenced(request) || isRepeatedByClient(request.GetAppend()) || request.GetAppend().GetAttempt() != nil
 	default:
 		return request.GetMove() != nil
 	}
@@ -66,6 +66,8 @@ func (s *Split) ExecuteFenced(attempt Attempt) {
 		s.getPipeline() // A new owner has none yet, which executeAfterFence would take for the end of its ownership.
 		s.executeAfterFence(attempt, raiseMoves, false)
 	case s.refuseIfFenced(attempt):
+	case request.GetAppend().GetAttempt().GetCommand() != wire.AttemptCommand_ATTEMPT_COMMAND_UNSPECIFIED:
+		s.executeAttemptCommand(request.GetAppend(), attempt.Reply)
 	case request.GetAppend() != nil:
 		attempt.Execute(request, func(response *wire.Response) { s.finishAppend(attempt, response) })
 	case !request.HasAbandonedAttempt:
@@ -89,19 +91,17 @@ func (s *Split) ExecuteFenced(attempt Attempt) {
 // refuseIfFenced answers attempt if a fence excludes it, and reports whether it did.
 func (s *Split) refuseIfFenced(attempt Attempt) bool {
 	request, counts := attempt.Request, s.getFenceCounts()
-	switch {
-	case request.FenceCount < s.pipeline.findRefusalCount(request.GetAppend()):
-		s.pipeline.refusalBounds.add(request.GetAppend().ClientId, getAppendCount(counts))
-		// The gateway would repeat a fenced attempt, but only the client knows whether it still wants this edit.
-		s.refuseAttempt(attempt, wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the request may be an earlier attempt of a refused append with client_seq %d; repeat it if it is not", request.GetAppend().FirstClientSeq))
-	case s.IsFenced(request):
-		s.refuseAttempt(attempt, wire.NewError(wire.ErrorCode_ERROR_CODE_FENCED,
-			"fence_count is %d, and the document's is %d", request.FenceCount, getCurrentCount(counts, request)))
-	default:
-		return false
+	var failure *wire.Error
+	if isRepeatedByClient(request.GetAppend()) {
+		failure = s.pipeline.checkRefusal(request.GetAppend(), request.FenceCount)
 	}
-	return true
+	if failure == nil && s.IsFenced(request) {
+		failure = wire.NewError(wire.ErrorCode_ERROR_CODE_FENCED, "fence_count is %d, and the document's is %d", request.FenceCount, getCurrentCount(counts, request))
+	}
+	if failure != nil {
+		s.refuseAttempt(attempt, failure)
+	}
+	return failure != nil
 }
 
 func raiseMoves(counts *wire.FenceCounts, next uint64) { counts.Moves = next }
@@ -110,6 +110,13 @@ func raiseMoves(counts *wire.FenceCounts, next uint64) { counts.Moves = next }
 // a second effect of an accepted one.
 func (s *Split) finishAppend(attempt Attempt, response *wire.Response) {
 	edits := attempt.Request.GetAppend()
+	if response.Error.GetCode() == wire.ErrorCode_ERROR_CODE_UNAVAILABLE && s.pipeline != nil {
+		// This answer brings the count for the gateway's next attempt. It lacks the seq with which the gateway would repeat this one.
+		if failure := s.pipeline.checkAttempt(edits); failure != nil {
+			s.refuseAttempt(attempt, failure)
+			return
+		}
+	}
 	switch mayBeAccepted := maySucceedLater(edits, response.Error); {
 	case mayBeAccepted && s.pipeline != nil && s.refuseIfFenced(attempt):
 		// Another attempt has raised a fence while this refusal waited. It may give the final answer, so this one must not run again.
@@ -118,8 +125,8 @@ func (s *Split) finishAppend(attempt Attempt, response *wire.Response) {
 	case mayBeAccepted && attempt.Request.HasAbandonedAttempt:
 		s.executeAfterFence(attempt, func(counts *wire.FenceCounts, next uint64) { counts.Appends = next }, false)
 	default:
-		if response.Error == nil && s.pipeline != nil && findRefusalIndex(s.getFenceCounts(), edits) >= 0 {
-			s.changeFenceCounts(func(counts *wire.FenceCounts) { forgetRefusal(counts, edits) })
+		if response.Error == nil && s.pipeline != nil && edits.Attempt == nil {
+			s.pipeline.forgetAccepted(edits)
 		}
 		attempt.Reply(response)
 	}

@@ -1,6 +1,8 @@
 package document
 
 import (
+	"cmp"
+
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -16,7 +18,7 @@ const (
 
 // checkEdit returns why data cannot be the next edit.
 func (p *pipeline) checkEdit(data []byte, request *wire.Append) *wire.Error {
-	if failure := p.checkSnapshotGuard(request.SnapshotGuard, uint64(len(data))); failure != nil {
+	if failure := cmp.Or(p.checkAttempt(request), p.checkSnapshotGuard(request.SnapshotGuard, uint64(len(data)))); failure != nil {
 		return failure
 	}
 	state, isYjs := p.state, request.Flags&wire.FlagYjs != 0

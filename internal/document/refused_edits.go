@@ -28,25 +28,25 @@ type refusalBounds struct {
 	counts *simplelru.LRU[uint64, uint64]
 }
 
-func (b *refusalBounds) add(clientID string, count uint64) {
+func (b *refusalBounds) add(request *wire.Append, count uint64) {
 	if b.counts == nil {
 		b.counts, _ = simplelru.NewLRU[uint64, uint64](maxRefusalBoundCount, nil)
 	}
-	if key := xxhash.Sum64String(clientID); !b.counts.Contains(key) {
+	if key := hashClient(request); !b.counts.Contains(key) {
 		b.counts.Add(key, count)
 	}
 }
 
-func (b *refusalBounds) get(clientID string) (count uint64, isKnown bool) {
+func (b *refusalBounds) get(request *wire.Append) (count uint64, isKnown bool) {
 	if b.counts == nil {
 		return 0, false
 	}
-	return b.counts.Get(xxhash.Sum64String(clientID))
+	return b.counts.Get(hashClient(request))
 }
 
-func (b *refusalBounds) remove(clientID string) {
+func (b *refusalBounds) remove(request *wire.Append) {
 	if b.counts != nil {
-		b.counts.Remove(xxhash.Sum64String(clientID))
+		b.counts.Remove(hashClient(request))
 	}
 }
 
@@ -67,7 +67,17 @@ func dependsOnDocument(failure *wire.Error) bool {
 	}
 }
 
+func hashClient(request *wire.Append) uint64 {
+	if request.Attempt != nil {
+		return request.Attempt.RequestHash
+	}
+	return xxhash.Sum64String(request.ClientId)
+}
+
 func hashEdit(request *wire.Append) uint64 {
+	if request.Attempt != nil {
+		return request.Attempt.RequestHash
+	}
 	return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(request.ClientId), request.FirstClientSeq))
 }
 
@@ -83,20 +93,27 @@ func findRefusalIndex(counts *wire.FenceCounts, request *wire.Append) int {
 // findRefusalCount returns the lowest count with which request cannot precede a refusal of its edit.
 func (p *pipeline) findRefusalCount(request *wire.Append) uint64 {
 	counts := p.state.FenceCounts
-	if !isRepeatedByClient(request) {
-		return 0
-	}
 	if index := findRefusalIndex(counts, request); index >= 0 {
 		return counts.RefusedEdits[index].Count
 	}
-	if bound, isKnown := p.refusalBounds.get(request.ClientId); isKnown {
+	if bound, isKnown := p.refusalBounds.get(request); isKnown {
 		return min(bound, counts.GetEvictedRefusal())
 	}
 	return counts.GetEvictedRefusal()
 }
 
+// checkRefusal returns an error if request, whose attempt has started with count, may precede a refusal of its edit.
+func (p *pipeline) checkRefusal(request *wire.Append, count uint64) *wire.Error {
+	if count >= p.findRefusalCount(request) {
+		return nil
+	}
+	p.refusalBounds.add(request, getAppendCount(p.state.FenceCounts))
+	// The gateway would repeat a fenced attempt, but only the client knows whether it still wants this edit.
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request may be an earlier attempt of a refused append; repeat it if it is not")
+}
+
 func (p *pipeline) recordRefusal(counts *wire.FenceCounts, request *wire.Append, count uint64) {
-	p.refusalBounds.remove(request.ClientId)
+	p.refusalBounds.remove(request)
 	forgetRefusal(counts, request)
 	counts.RefusedEdits, counts.LastRefusal = append(counts.RefusedEdits, &wire.RefusedEdit{EditHash: hashEdit(request), Count: count}), count
 	if len(counts.RefusedEdits) > maxRefusedEditCount {
@@ -104,7 +121,13 @@ func (p *pipeline) recordRefusal(counts *wire.FenceCounts, request *wire.Append,
 	}
 }
 
-// forgetRefusal also follows an accepted edit, whose late attempts the client's window answers.
+// forgetAccepted drops the refusal of an edit that has been accepted. The client's window answers its late attempts.
+func (p *pipeline) forgetAccepted(request *wire.Append) {
+	if findRefusalIndex(p.state.FenceCounts, request) >= 0 {
+		p.split.changeFenceCounts(func(counts *wire.FenceCounts) { forgetRefusal(counts, request) })
+	}
+}
+
 func forgetRefusal(counts *wire.FenceCounts, request *wire.Append) {
 	if index := findRefusalIndex(counts, request); index >= 0 {
 		counts.RefusedEdits = slices.Delete(counts.RefusedEdits, index, index+1)

@@ -1564,8 +1564,10 @@ type FenceCounts struct {
 	// The count of the last refusal, and that of the last one that refused_edits had no room for.
 	LastRefusal    uint64 `protobuf:"varint,5,opt,name=last_refusal,json=lastRefusal,proto3" json:"last_refusal,omitempty"`
 	EvictedRefusal uint64 `protobuf:"varint,6,opt,name=evicted_refusal,json=evictedRefusal,proto3" json:"evicted_refusal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Needs cluster version 6.
+	UnansweredAppends []*UnansweredAppend `protobuf:"bytes,7,rep,name=unanswered_appends,json=unansweredAppends,proto3" json:"unanswered_appends,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FenceCounts) Reset() {
@@ -1640,10 +1642,89 @@ func (x *FenceCounts) GetEvictedRefusal() uint64 {
 	return 0
 }
 
+func (x *FenceCounts) GetUnansweredAppends() []*UnansweredAppend {
+	if x != nil {
+		return x.UnansweredAppends
+	}
+	return nil
+}
+
+// UnansweredAppend is a slow append without a client_id of its own, whose client may repeat it at another node.
+type UnansweredAppend struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RequestHash uint64                 `protobuf:"fixed64,1,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// The generated ID under which every attempt appends the edit.
+	ClientId string `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// Not 0 once a request has taken the ack.
+	ClaimId uint64 `protobuf:"fixed64,3,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	// A Unix time.
+	ExpiresAtMs   int64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnansweredAppend) Reset() {
+	*x = UnansweredAppend{}
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnansweredAppend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnansweredAppend) ProtoMessage() {}
+
+func (x *UnansweredAppend) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnansweredAppend.ProtoReflect.Descriptor instead.
+func (*UnansweredAppend) Descriptor() ([]byte, []int) {
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UnansweredAppend) GetRequestHash() uint64 {
+	if x != nil {
+		return x.RequestHash
+	}
+	return 0
+}
+
+func (x *UnansweredAppend) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *UnansweredAppend) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
+func (x *UnansweredAppend) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 // RefusedEdit excludes the attempts of one edit that carry a lower count.
 type RefusedEdit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A hash of client_id and client_seq.
+	// A hash of client_id and client_seq, or a RequestAttempt.request_hash.
 	EditHash      uint64 `protobuf:"fixed64,1,opt,name=edit_hash,json=editHash,proto3" json:"edit_hash,omitempty"`
 	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1652,7 +1733,7 @@ type RefusedEdit struct {
 
 func (x *RefusedEdit) Reset() {
 	*x = RefusedEdit{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1745,7 @@ func (x *RefusedEdit) String() string {
 func (*RefusedEdit) ProtoMessage() {}
 
 func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[15]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1758,7 @@ func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedEdit.ProtoReflect.Descriptor instead.
 func (*RefusedEdit) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{15}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RefusedEdit) GetEditHash() uint64 {
@@ -1705,7 +1786,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1798,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[16]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1811,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{16}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -1770,7 +1851,7 @@ type ClientWindow struct {
 
 func (x *ClientWindow) Reset() {
 	*x = ClientWindow{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1863,7 @@ func (x *ClientWindow) String() string {
 func (*ClientWindow) ProtoMessage() {}
 
 func (x *ClientWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[17]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1876,7 @@ func (x *ClientWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWindow.ProtoReflect.Descriptor instead.
 func (*ClientWindow) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{17}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClientWindow) GetLastClientSeq() uint64 {
@@ -1864,7 +1945,7 @@ type InitialShards struct {
 
 func (x *InitialShards) Reset() {
 	*x = InitialShards{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[18]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1957,7 @@ func (x *InitialShards) String() string {
 func (*InitialShards) ProtoMessage() {}
 
 func (x *InitialShards) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[18]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1970,7 @@ func (x *InitialShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialShards.ProtoReflect.Descriptor instead.
 func (*InitialShards) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{18}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InitialShards) GetShards() []*KeyedRecord {
@@ -1915,7 +1996,7 @@ type RetainedCopy struct {
 
 func (x *RetainedCopy) Reset() {
 	*x = RetainedCopy{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[19]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2008,7 @@ func (x *RetainedCopy) String() string {
 func (*RetainedCopy) ProtoMessage() {}
 
 func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[19]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2021,7 @@ func (x *RetainedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedCopy.ProtoReflect.Descriptor instead.
 func (*RetainedCopy) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{19}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetainedCopy) GetStorageId() uint64 {
@@ -2008,7 +2089,7 @@ type PendingUpdates struct {
 
 func (x *PendingUpdates) Reset() {
 	*x = PendingUpdates{}
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[20]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2101,7 @@ func (x *PendingUpdates) String() string {
 func (*PendingUpdates) ProtoMessage() {}
 
 func (x *PendingUpdates) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_disk_v1_disk_proto_msgTypes[20]
+	mi := &file_bivane_disk_v1_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2114,7 @@ func (x *PendingUpdates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpdates.ProtoReflect.Descriptor instead.
 func (*PendingUpdates) Descriptor() ([]byte, []int) {
-	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{20}
+	return file_bivane_disk_v1_disk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PendingUpdates) GetDocumentId() string {
@@ -2263,14 +2344,20 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0ereplaced_index\x18\xd8\x02 \x01(\x04R\rreplacedIndex\x12\x1e\n" +
 	"\n" +
 	"last_epoch\x18\xdc\x01 \x01(\x04R\tlastEpoch\x12;\n" +
-	"\x19replaced_snapshot_indexes\x18\xf0\x01 \x03(\x04R\x17replacedSnapshotIndexesJ\x04\b\x06\x10\a\"\xe3\x01\n" +
+	"\x19replaced_snapshot_indexes\x18\xf0\x01 \x03(\x04R\x17replacedSnapshotIndexesJ\x04\b\x06\x10\a\"\xb4\x02\n" +
 	"\vFenceCounts\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\x04R\x06others\x12\x14\n" +
 	"\x05moves\x18\x03 \x01(\x04R\x05moves\x12@\n" +
 	"\rrefused_edits\x18\x04 \x03(\v2\x1b.bivane.disk.v1.RefusedEditR\frefusedEdits\x12!\n" +
 	"\flast_refusal\x18\x05 \x01(\x04R\vlastRefusal\x12'\n" +
-	"\x0fevicted_refusal\x18\x06 \x01(\x04R\x0eevictedRefusal\"@\n" +
+	"\x0fevicted_refusal\x18\x06 \x01(\x04R\x0eevictedRefusal\x12O\n" +
+	"\x12unanswered_appends\x18\a \x03(\v2 .bivane.disk.v1.UnansweredAppendR\x11unansweredAppends\"\x91\x01\n" +
+	"\x10UnansweredAppend\x12!\n" +
+	"\frequest_hash\x18\x01 \x01(\x06R\vrequestHash\x12\x1b\n" +
+	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x19\n" +
+	"\bclaim_id\x18\x03 \x01(\x06R\aclaimId\x12\"\n" +
+	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\"@\n" +
 	"\vRefusedEdit\x12\x1b\n" +
 	"\tedit_hash\x18\x01 \x01(\x06R\beditHash\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"A\n" +
@@ -2337,72 +2424,74 @@ func file_bivane_disk_v1_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_disk_v1_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_bivane_disk_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_bivane_disk_v1_disk_proto_goTypes = []any{
-	(Duty)(0),               // 0: bivane.disk.v1.Duty
-	(*ReplicaState)(nil),    // 1: bivane.disk.v1.ReplicaState
-	(*ClosedTerm)(nil),      // 2: bivane.disk.v1.ClosedTerm
-	(*RecoveryMarks)(nil),   // 3: bivane.disk.v1.RecoveryMarks
-	(*CleanStop)(nil),       // 4: bivane.disk.v1.CleanStop
-	(*DocumentCommand)(nil), // 5: bivane.disk.v1.DocumentCommand
-	(*DutyMark)(nil),        // 6: bivane.disk.v1.DutyMark
-	(*ArchiveProgress)(nil), // 7: bivane.disk.v1.ArchiveProgress
-	(*YjsCheckpoint)(nil),   // 8: bivane.disk.v1.YjsCheckpoint
-	(*ParkingChange)(nil),   // 9: bivane.disk.v1.ParkingChange
-	(*ClientRetention)(nil), // 10: bivane.disk.v1.ClientRetention
-	(*Watermark)(nil),       // 11: bivane.disk.v1.Watermark
-	(*ClientCounts)(nil),    // 12: bivane.disk.v1.ClientCounts
-	(*LargeEdit)(nil),       // 13: bivane.disk.v1.LargeEdit
-	(*DocumentState)(nil),   // 14: bivane.disk.v1.DocumentState
-	(*FenceCounts)(nil),     // 15: bivane.disk.v1.FenceCounts
-	(*RefusedEdit)(nil),     // 16: bivane.disk.v1.RefusedEdit
-	(*EpochStart)(nil),      // 17: bivane.disk.v1.EpochStart
-	(*ClientWindow)(nil),    // 18: bivane.disk.v1.ClientWindow
-	(*InitialShards)(nil),   // 19: bivane.disk.v1.InitialShards
-	(*RetainedCopy)(nil),    // 20: bivane.disk.v1.RetainedCopy
-	(*PendingUpdates)(nil),  // 21: bivane.disk.v1.PendingUpdates
-	(*Record)(nil),          // 22: bivane.wire.v1.Record
-	(*Edit)(nil),            // 23: bivane.wire.v1.Edit
-	(*Snapshot)(nil),        // 24: bivane.wire.v1.Snapshot
-	(*Restore)(nil),         // 25: bivane.wire.v1.Restore
-	(*ClientHistory)(nil),   // 26: bivane.wire.v1.ClientHistory
-	(*Ancestor)(nil),        // 27: bivane.wire.v1.Ancestor
-	(*ParkedUpdate)(nil),    // 28: bivane.wire.v1.ParkedUpdate
-	(*KeyedRecord)(nil),     // 29: bivane.wire.v1.KeyedRecord
+	(Duty)(0),                // 0: bivane.disk.v1.Duty
+	(*ReplicaState)(nil),     // 1: bivane.disk.v1.ReplicaState
+	(*ClosedTerm)(nil),       // 2: bivane.disk.v1.ClosedTerm
+	(*RecoveryMarks)(nil),    // 3: bivane.disk.v1.RecoveryMarks
+	(*CleanStop)(nil),        // 4: bivane.disk.v1.CleanStop
+	(*DocumentCommand)(nil),  // 5: bivane.disk.v1.DocumentCommand
+	(*DutyMark)(nil),         // 6: bivane.disk.v1.DutyMark
+	(*ArchiveProgress)(nil),  // 7: bivane.disk.v1.ArchiveProgress
+	(*YjsCheckpoint)(nil),    // 8: bivane.disk.v1.YjsCheckpoint
+	(*ParkingChange)(nil),    // 9: bivane.disk.v1.ParkingChange
+	(*ClientRetention)(nil),  // 10: bivane.disk.v1.ClientRetention
+	(*Watermark)(nil),        // 11: bivane.disk.v1.Watermark
+	(*ClientCounts)(nil),     // 12: bivane.disk.v1.ClientCounts
+	(*LargeEdit)(nil),        // 13: bivane.disk.v1.LargeEdit
+	(*DocumentState)(nil),    // 14: bivane.disk.v1.DocumentState
+	(*FenceCounts)(nil),      // 15: bivane.disk.v1.FenceCounts
+	(*UnansweredAppend)(nil), // 16: bivane.disk.v1.UnansweredAppend
+	(*RefusedEdit)(nil),      // 17: bivane.disk.v1.RefusedEdit
+	(*EpochStart)(nil),       // 18: bivane.disk.v1.EpochStart
+	(*ClientWindow)(nil),     // 19: bivane.disk.v1.ClientWindow
+	(*InitialShards)(nil),    // 20: bivane.disk.v1.InitialShards
+	(*RetainedCopy)(nil),     // 21: bivane.disk.v1.RetainedCopy
+	(*PendingUpdates)(nil),   // 22: bivane.disk.v1.PendingUpdates
+	(*Record)(nil),           // 23: bivane.wire.v1.Record
+	(*Edit)(nil),             // 24: bivane.wire.v1.Edit
+	(*Snapshot)(nil),         // 25: bivane.wire.v1.Snapshot
+	(*Restore)(nil),          // 26: bivane.wire.v1.Restore
+	(*ClientHistory)(nil),    // 27: bivane.wire.v1.ClientHistory
+	(*Ancestor)(nil),         // 28: bivane.wire.v1.Ancestor
+	(*ParkedUpdate)(nil),     // 29: bivane.wire.v1.ParkedUpdate
+	(*KeyedRecord)(nil),      // 30: bivane.wire.v1.KeyedRecord
 }
 var file_bivane_disk_v1_disk_proto_depIdxs = []int32{
-	22, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
+	23, // 0: bivane.disk.v1.ReplicaState.record:type_name -> bivane.wire.v1.Record
 	2,  // 1: bivane.disk.v1.ReplicaState.closed_term:type_name -> bivane.disk.v1.ClosedTerm
-	23, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
-	24, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
+	24, // 2: bivane.disk.v1.DocumentCommand.edits:type_name -> bivane.wire.v1.Edit
+	25, // 3: bivane.disk.v1.DocumentCommand.snapshot:type_name -> bivane.wire.v1.Snapshot
 	15, // 4: bivane.disk.v1.DocumentCommand.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	25, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
+	26, // 5: bivane.disk.v1.DocumentCommand.restore:type_name -> bivane.wire.v1.Restore
 	13, // 6: bivane.disk.v1.DocumentCommand.large_edit:type_name -> bivane.disk.v1.LargeEdit
 	10, // 7: bivane.disk.v1.DocumentCommand.client_retention:type_name -> bivane.disk.v1.ClientRetention
-	26, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
+	27, // 8: bivane.disk.v1.DocumentCommand.rebuilt_clients:type_name -> bivane.wire.v1.ClientHistory
 	8,  // 9: bivane.disk.v1.DocumentCommand.yjs_checkpoint:type_name -> bivane.disk.v1.YjsCheckpoint
 	9,  // 10: bivane.disk.v1.DocumentCommand.parking_change:type_name -> bivane.disk.v1.ParkingChange
 	6,  // 11: bivane.disk.v1.DocumentCommand.duty_marks:type_name -> bivane.disk.v1.DutyMark
 	0,  // 12: bivane.disk.v1.DutyMark.duty:type_name -> bivane.disk.v1.Duty
 	7,  // 13: bivane.disk.v1.DutyMark.archive:type_name -> bivane.disk.v1.ArchiveProgress
-	27, // 14: bivane.disk.v1.ArchiveProgress.ancestors:type_name -> bivane.wire.v1.Ancestor
-	28, // 15: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
+	28, // 14: bivane.disk.v1.ArchiveProgress.ancestors:type_name -> bivane.wire.v1.Ancestor
+	29, // 15: bivane.disk.v1.ParkingChange.added:type_name -> bivane.wire.v1.ParkedUpdate
 	11, // 16: bivane.disk.v1.ClientRetention.trimmed:type_name -> bivane.disk.v1.Watermark
 	11, // 17: bivane.disk.v1.ClientRetention.expired:type_name -> bivane.disk.v1.Watermark
 	11, // 18: bivane.disk.v1.ClientRetention.expired_requests:type_name -> bivane.disk.v1.Watermark
 	15, // 19: bivane.disk.v1.DocumentState.fence_counts:type_name -> bivane.disk.v1.FenceCounts
-	25, // 20: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
+	26, // 20: bivane.disk.v1.DocumentState.restore:type_name -> bivane.wire.v1.Restore
 	13, // 21: bivane.disk.v1.DocumentState.large_edits:type_name -> bivane.disk.v1.LargeEdit
 	10, // 22: bivane.disk.v1.DocumentState.client_retention:type_name -> bivane.disk.v1.ClientRetention
 	12, // 23: bivane.disk.v1.DocumentState.client_counts:type_name -> bivane.disk.v1.ClientCounts
 	6,  // 24: bivane.disk.v1.DocumentState.duty_marks:type_name -> bivane.disk.v1.DutyMark
-	16, // 25: bivane.disk.v1.FenceCounts.refused_edits:type_name -> bivane.disk.v1.RefusedEdit
-	29, // 26: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 25: bivane.disk.v1.FenceCounts.refused_edits:type_name -> bivane.disk.v1.RefusedEdit
+	16, // 26: bivane.disk.v1.FenceCounts.unanswered_appends:type_name -> bivane.disk.v1.UnansweredAppend
+	30, // 27: bivane.disk.v1.InitialShards.shards:type_name -> bivane.wire.v1.KeyedRecord
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_bivane_disk_v1_disk_proto_init() }
@@ -2412,14 +2501,14 @@ func file_bivane_disk_v1_disk_proto_init() {
 	}
 	file_bivane_wire_v1_location_proto_init()
 	file_bivane_wire_v1_request_proto_init()
-	file_bivane_disk_v1_disk_proto_msgTypes[17].OneofWrappers = []any{}
+	file_bivane_disk_v1_disk_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_disk_v1_disk_proto_rawDesc), len(file_bivane_disk_v1_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// AttemptCommand changes what a document knows of a request's attempts. All but the first need cluster version 6.
+type AttemptCommand int32
+
+const (
+	AttemptCommand_ATTEMPT_COMMAND_UNSPECIFIED AttemptCommand = 0
+	// Excludes the attempts that have started.
+	AttemptCommand_ATTEMPT_COMMAND_REFUSE AttemptCommand = 1
+	// Returns an UnansweredAppend with request_hash, and its ack if it has one.
+	AttemptCommand_ATTEMPT_COMMAND_FIND AttemptCommand = 2
+	// Makes Append.client_id an UnansweredAppend.
+	AttemptCommand_ATTEMPT_COMMAND_PUBLISH AttemptCommand = 3
+	// Reserves the ack of the UnansweredAppend with Append.client_id for one request.
+	AttemptCommand_ATTEMPT_COMMAND_CLAIM AttemptCommand = 4
+)
+
+// Enum value maps for AttemptCommand.
+var (
+	AttemptCommand_name = map[int32]string{
+		0: "ATTEMPT_COMMAND_UNSPECIFIED",
+		1: "ATTEMPT_COMMAND_REFUSE",
+		2: "ATTEMPT_COMMAND_FIND",
+		3: "ATTEMPT_COMMAND_PUBLISH",
+		4: "ATTEMPT_COMMAND_CLAIM",
+	}
+	AttemptCommand_value = map[string]int32{
+		"ATTEMPT_COMMAND_UNSPECIFIED": 0,
+		"ATTEMPT_COMMAND_REFUSE":      1,
+		"ATTEMPT_COMMAND_FIND":        2,
+		"ATTEMPT_COMMAND_PUBLISH":     3,
+		"ATTEMPT_COMMAND_CLAIM":       4,
+	}
+)
+
+func (x AttemptCommand) Enum() *AttemptCommand {
+	p := new(AttemptCommand)
+	*p = x
+	return p
+}
+
+func (x AttemptCommand) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AttemptCommand) Descriptor() protoreflect.EnumDescriptor {
+	return file_bivane_wire_v1_request_proto_enumTypes[0].Descriptor()
+}
+
+func (AttemptCommand) Type() protoreflect.EnumType {
+	return &file_bivane_wire_v1_request_proto_enumTypes[0]
+}
+
+func (x AttemptCommand) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AttemptCommand.Descriptor instead.
+func (AttemptCommand) EnumDescriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{0}
+}
+
 // DocumentFlag is a property of a document that is only ever set.
 type DocumentFlag int32
 
@@ -61,11 +121,11 @@ func (x DocumentFlag) String() string {
 }
 
 func (DocumentFlag) Descriptor() protoreflect.EnumDescriptor {
-	return file_bivane_wire_v1_request_proto_enumTypes[0].Descriptor()
+	return file_bivane_wire_v1_request_proto_enumTypes[1].Descriptor()
 }
 
 func (DocumentFlag) Type() protoreflect.EnumType {
-	return &file_bivane_wire_v1_request_proto_enumTypes[0]
+	return &file_bivane_wire_v1_request_proto_enumTypes[1]
 }
 
 func (x DocumentFlag) Number() protoreflect.EnumNumber {
@@ -74,7 +134,7 @@ func (x DocumentFlag) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DocumentFlag.Descriptor instead.
 func (DocumentFlag) EnumDescriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{0}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{1}
 }
 
 // ErrorCode is the cause of a failed request.
@@ -199,11 +259,11 @@ func (x ErrorCode) String() string {
 }
 
 func (ErrorCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_bivane_wire_v1_request_proto_enumTypes[1].Descriptor()
+	return file_bivane_wire_v1_request_proto_enumTypes[2].Descriptor()
 }
 
 func (ErrorCode) Type() protoreflect.EnumType {
-	return &file_bivane_wire_v1_request_proto_enumTypes[1]
+	return &file_bivane_wire_v1_request_proto_enumTypes[2]
 }
 
 func (x ErrorCode) Number() protoreflect.EnumNumber {
@@ -212,7 +272,7 @@ func (x ErrorCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErrorCode.Descriptor instead.
 func (ErrorCode) EnumDescriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{1}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
 }
 
 // Tier is a level of a document's fan-out tree.
@@ -249,11 +309,11 @@ func (x Tier) String() string {
 }
 
 func (Tier) Descriptor() protoreflect.EnumDescriptor {
-	return file_bivane_wire_v1_request_proto_enumTypes[2].Descriptor()
+	return file_bivane_wire_v1_request_proto_enumTypes[3].Descriptor()
 }
 
 func (Tier) Type() protoreflect.EnumType {
-	return &file_bivane_wire_v1_request_proto_enumTypes[2]
+	return &file_bivane_wire_v1_request_proto_enumTypes[3]
 }
 
 func (x Tier) Number() protoreflect.EnumNumber {
@@ -262,7 +322,7 @@ func (x Tier) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tier.Descriptor instead.
 func (Tier) EnumDescriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{2}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{3}
 }
 
 // Request is one operation for the owner of the message's key.
@@ -1019,7 +1079,9 @@ type Append struct {
 	// instead of appending it. Cluster version 4 ignores this field.
 	Parking *Parking `protobuf:"bytes,40,opt,name=parking,proto3" json:"parking,omitempty"`
 	// Asks for Response.page. Cluster version 5.
-	NeedsHead     bool `protobuf:"varint,620,opt,name=needs_head,json=needsHead,proto3" json:"needs_head,omitempty"`
+	NeedsHead bool `protobuf:"varint,620,opt,name=needs_head,json=needsHead,proto3" json:"needs_head,omitempty"`
+	// Release 0.4.0 ignores this field, and answers a command with an empty response.
+	Attempt       *RequestAttempt `protobuf:"bytes,740,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1249,160 @@ func (x *Append) GetNeedsHead() bool {
 	return false
 }
 
+func (x *Append) GetAttempt() *RequestAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+// RequestAttempt relates the attempts of a client's request that has no client_id, and that may be repeated at any node.
+type RequestAttempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Equal in all attempts.
+	RequestHash uint64 `protobuf:"fixed64,1,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// With an edit: the fence count for appends at the start of the attempt, which no gateway renews.
+	// With ATTEMPT_COMMAND_REFUSE: the count of the refusal that this one repeats, or 0.
+	FenceCount uint64 `protobuf:"varint,2,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
+	// An Append with a command has no edit.
+	Command AttemptCommand `protobuf:"varint,3,opt,name=command,proto3,enum=bivane.wire.v1.AttemptCommand" json:"command,omitempty"`
+	// For ATTEMPT_COMMAND_REFUSE: a seq up to which the document lacks the request's edit.
+	CheckedSeq uint64 `protobuf:"varint,4,opt,name=checked_seq,json=checkedSeq,proto3" json:"checked_seq,omitempty"`
+	// For ATTEMPT_COMMAND_CLAIM: equal in the repetitions of one claim, and not 0.
+	ClaimId uint64 `protobuf:"fixed64,5,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	// For the commands that change an UnansweredAppend: how long it remains.
+	LifetimeMs    int64 `protobuf:"varint,6,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestAttempt) Reset() {
+	*x = RequestAttempt{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestAttempt) ProtoMessage() {}
+
+func (x *RequestAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestAttempt.ProtoReflect.Descriptor instead.
+func (*RequestAttempt) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RequestAttempt) GetRequestHash() uint64 {
+	if x != nil {
+		return x.RequestHash
+	}
+	return 0
+}
+
+func (x *RequestAttempt) GetFenceCount() uint64 {
+	if x != nil {
+		return x.FenceCount
+	}
+	return 0
+}
+
+func (x *RequestAttempt) GetCommand() AttemptCommand {
+	if x != nil {
+		return x.Command
+	}
+	return AttemptCommand_ATTEMPT_COMMAND_UNSPECIFIED
+}
+
+func (x *RequestAttempt) GetCheckedSeq() uint64 {
+	if x != nil {
+		return x.CheckedSeq
+	}
+	return 0
+}
+
+func (x *RequestAttempt) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
+func (x *RequestAttempt) GetLifetimeMs() int64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
+// AttemptResult answers an AttemptCommand.
+type AttemptResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For ATTEMPT_COMMAND_REFUSE: an attempt may have taken effect before the fence.
+	MayBeApplied bool `protobuf:"varint,1,opt,name=may_be_applied,json=mayBeApplied,proto3" json:"may_be_applied,omitempty"`
+	// The UnansweredAppend that was found, published or claimed, or empty.
+	ClientId      string `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptResult) Reset() {
+	*x = AttemptResult{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptResult) ProtoMessage() {}
+
+func (x *AttemptResult) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptResult.ProtoReflect.Descriptor instead.
+func (*AttemptResult) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AttemptResult) GetMayBeApplied() bool {
+	if x != nil {
+		return x.MayBeApplied
+	}
+	return false
+}
+
+func (x *AttemptResult) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
 // Parking has the conditions for the release of a parked update, beyond the dependencies that it encodes.
 type Parking struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1198,7 +1414,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1426,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1439,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Parking) GetRequiredStateVector() []byte {
@@ -1247,7 +1463,7 @@ type ParkedUpdate struct {
 
 func (x *ParkedUpdate) Reset() {
 	*x = ParkedUpdate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1475,7 @@ func (x *ParkedUpdate) String() string {
 func (*ParkedUpdate) ProtoMessage() {}
 
 func (x *ParkedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1488,7 @@ func (x *ParkedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedUpdate.ProtoReflect.Descriptor instead.
 func (*ParkedUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ParkedUpdate) GetClientId() string {
@@ -1321,7 +1537,7 @@ type SnapshotGuard struct {
 
 func (x *SnapshotGuard) Reset() {
 	*x = SnapshotGuard{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1549,7 @@ func (x *SnapshotGuard) String() string {
 func (*SnapshotGuard) ProtoMessage() {}
 
 func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1562,7 @@ func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotGuard.ProtoReflect.Descriptor instead.
 func (*SnapshotGuard) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotGuard) GetSeq() uint64 {
@@ -1395,7 +1611,7 @@ type CompactedSize struct {
 
 func (x *CompactedSize) Reset() {
 	*x = CompactedSize{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1623,7 @@ func (x *CompactedSize) String() string {
 func (*CompactedSize) ProtoMessage() {}
 
 func (x *CompactedSize) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1636,7 @@ func (x *CompactedSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactedSize.ProtoReflect.Descriptor instead.
 func (*CompactedSize) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompactedSize) GetSeq() uint64 {
@@ -1468,7 +1684,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1696,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1709,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -1591,7 +1807,7 @@ type HistoryRead struct {
 
 func (x *HistoryRead) Reset() {
 	*x = HistoryRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1819,7 @@ func (x *HistoryRead) String() string {
 func (*HistoryRead) ProtoMessage() {}
 
 func (x *HistoryRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1832,7 @@ func (x *HistoryRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRead.ProtoReflect.Descriptor instead.
 func (*HistoryRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryRead) GetAtSeq() uint64 {
@@ -1687,7 +1903,7 @@ type HistoryHead struct {
 
 func (x *HistoryHead) Reset() {
 	*x = HistoryHead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1915,7 @@ func (x *HistoryHead) String() string {
 func (*HistoryHead) ProtoMessage() {}
 
 func (x *HistoryHead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1928,7 @@ func (x *HistoryHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryHead.ProtoReflect.Descriptor instead.
 func (*HistoryHead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryHead) GetSeq() uint64 {
@@ -1818,7 +2034,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +2046,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +2059,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Version) GetSeq() uint64 {
@@ -1886,7 +2102,7 @@ type CachedContent struct {
 
 func (x *CachedContent) Reset() {
 	*x = CachedContent{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2114,7 @@ func (x *CachedContent) String() string {
 func (*CachedContent) ProtoMessage() {}
 
 func (x *CachedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2127,7 @@ func (x *CachedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedContent.ProtoReflect.Descriptor instead.
 func (*CachedContent) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CachedContent) GetHistoryId() uint64 {
@@ -1967,7 +2183,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2195,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2208,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fragment) GetOffset() uint64 {
@@ -2032,7 +2248,7 @@ type ContentChunk struct {
 
 func (x *ContentChunk) Reset() {
 	*x = ContentChunk{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2260,7 @@ func (x *ContentChunk) String() string {
 func (*ContentChunk) ProtoMessage() {}
 
 func (x *ContentChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2273,7 @@ func (x *ContentChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChunk.ProtoReflect.Descriptor instead.
 func (*ContentChunk) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ContentChunk) GetTransferId() uint64 {
@@ -2133,7 +2349,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2361,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2374,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -2210,7 +2426,7 @@ type SnapshotBase struct {
 
 func (x *SnapshotBase) Reset() {
 	*x = SnapshotBase{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2438,7 @@ func (x *SnapshotBase) String() string {
 func (*SnapshotBase) ProtoMessage() {}
 
 func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2451,7 @@ func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBase.ProtoReflect.Descriptor instead.
 func (*SnapshotBase) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotBase) GetSeq() uint64 {
@@ -2264,7 +2480,7 @@ type CompactionSource struct {
 
 func (x *CompactionSource) Reset() {
 	*x = CompactionSource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2492,7 @@ func (x *CompactionSource) String() string {
 func (*CompactionSource) ProtoMessage() {}
 
 func (x *CompactionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2505,7 @@ func (x *CompactionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
 func (*CompactionSource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CompactionSource) GetSnapshotIndex() uint64 {
@@ -2317,7 +2533,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2545,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2558,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Create) GetCompletesId() bool {
@@ -2361,7 +2577,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2589,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,19 +2602,22 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 // Locate returns the location record, confirmed by the owner.
 type Locate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Within a gateway: the response has no location. It has the fence count for appends with which an attempt starts, also
+	// after an error, and an error unless the attempt may depend on the document's existence.
+	StartsAttempt bool `protobuf:"varint,1,opt,name=starts_attempt,json=startsAttempt,proto3" json:"starts_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2629,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2642,14 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Locate) GetStartsAttempt() bool {
+	if x != nil {
+		return x.StartsAttempt
+	}
+	return false
 }
 
 // Move moves the document to a site on an operator's command.
@@ -2436,7 +2662,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2674,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2687,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Move) GetSite() string {
@@ -2482,7 +2708,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2720,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2733,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Relocate) GetReplicaId() uint64 {
@@ -2558,7 +2784,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2796,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2809,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -2683,7 +2909,7 @@ type DeletionMark struct {
 
 func (x *DeletionMark) Reset() {
 	*x = DeletionMark{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2921,7 @@ func (x *DeletionMark) String() string {
 func (*DeletionMark) ProtoMessage() {}
 
 func (x *DeletionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2934,7 @@ func (x *DeletionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionMark.ProtoReflect.Descriptor instead.
 func (*DeletionMark) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeletionMark) GetName() string {
@@ -2745,7 +2971,7 @@ type StopRegistration struct {
 
 func (x *StopRegistration) Reset() {
 	*x = StopRegistration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2983,7 @@ func (x *StopRegistration) String() string {
 func (*StopRegistration) ProtoMessage() {}
 
 func (x *StopRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2996,7 @@ func (x *StopRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRegistration.ProtoReflect.Descriptor instead.
 func (*StopRegistration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StopRegistration) GetNodeName() string {
@@ -2805,7 +3031,7 @@ type VerifiedShardCommand struct {
 
 func (x *VerifiedShardCommand) Reset() {
 	*x = VerifiedShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +3043,7 @@ func (x *VerifiedShardCommand) String() string {
 func (*VerifiedShardCommand) ProtoMessage() {}
 
 func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +3056,7 @@ func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VerifiedShardCommand) GetUpdates() []*VerifiedShardCommand_Update {
@@ -2857,7 +3083,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3095,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3108,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -2904,7 +3130,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3142,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3155,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -2955,7 +3181,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3193,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3206,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -3035,7 +3261,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3273,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3286,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -3083,7 +3309,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3321,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3334,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -3149,7 +3375,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3387,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3400,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -3214,7 +3440,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3452,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3465,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -3312,7 +3538,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3550,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3563,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -3408,7 +3634,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3646,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3659,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -3556,14 +3782,16 @@ type Response struct {
 	// A relay does not pass this on.
 	IsThrottled bool `protobuf:"varint,483,opt,name=is_throttled,json=isThrottled,proto3" json:"is_throttled,omitempty"`
 	// Within a node: the router has failed the request without ever sending it.
-	IsUnsent      bool `protobuf:"varint,484,opt,name=is_unsent,json=isUnsent,proto3" json:"is_unsent,omitempty"`
+	IsUnsent bool `protobuf:"varint,484,opt,name=is_unsent,json=isUnsent,proto3" json:"is_unsent,omitempty"`
+	// For RequestAttempt.command.
+	AttemptResult *AttemptResult `protobuf:"bytes,740,opt,name=attempt_result,json=attemptResult,proto3" json:"attempt_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3803,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3816,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Response) GetError() *Error {
@@ -3871,6 +4099,13 @@ func (x *Response) GetIsUnsent() bool {
 	return false
 }
 
+func (x *Response) GetAttemptResult() *AttemptResult {
+	if x != nil {
+		return x.AttemptResult
+	}
+	return nil
+}
+
 // Reads up to service.RangeBytes of a snapshot that an earlier read has returned. It needs Request.history_id and no
 // confirmation. It fails with ERROR_CODE_EXPECTED_SEQ_MISMATCH if the snapshot has been replaced. Cluster version 5.
 type ReadRange struct {
@@ -3884,7 +4119,7 @@ type ReadRange struct {
 
 func (x *ReadRange) Reset() {
 	*x = ReadRange{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3896,7 +4131,7 @@ func (x *ReadRange) String() string {
 func (*ReadRange) ProtoMessage() {}
 
 func (x *ReadRange) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3909,7 +4144,7 @@ func (x *ReadRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRange.ProtoReflect.Descriptor instead.
 func (*ReadRange) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadRange) GetSnapshotIndex() uint64 {
@@ -3946,7 +4181,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4193,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4206,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Timing) GetRoute() []string {
@@ -4004,7 +4239,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4251,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4264,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -4090,7 +4325,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4337,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4350,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -4171,7 +4406,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4418,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4431,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -4245,7 +4480,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4492,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4505,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -4383,7 +4618,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4630,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4643,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -4482,7 +4717,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4494,7 +4729,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4507,7 +4742,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -4612,7 +4847,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4624,7 +4859,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4637,7 +4872,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{46}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -4716,7 +4951,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +4963,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +4976,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{47}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -4797,7 +5032,7 @@ type VerifiedShardCommand_Update struct {
 
 func (x *VerifiedShardCommand_Update) Reset() {
 	*x = VerifiedShardCommand_Update{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4809,7 +5044,7 @@ func (x *VerifiedShardCommand_Update) String() string {
 func (*VerifiedShardCommand_Update) ProtoMessage() {}
 
 func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4822,7 +5057,7 @@ func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand_Update.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand_Update) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27, 0}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *VerifiedShardCommand_Update) GetKey() string {
@@ -4909,7 +5144,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0eorigin_boot_id\x18\x02 \x01(\x06R\foriginBootId\x121\n" +
 	"\arequest\x18\x03 \x01(\v2\x17.bivane.wire.v1.RequestR\arequest\x12 \n" +
 	"\fis_for_owner\x18\x04 \x01(\bR\n" +
-	"isForOwner\"\x80\x06\n" +
+	"isForOwner\"\xbb\x06\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -4931,10 +5166,24 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0esnapshot_guard\x18\x1e \x01(\v2\x1d.bivane.wire.v1.SnapshotGuardR\rsnapshotGuard\x121\n" +
 	"\aparking\x18( \x01(\v2\x17.bivane.wire.v1.ParkingR\aparking\x12\x1e\n" +
 	"\n" +
-	"needs_head\x18\xec\x04 \x01(\bR\tneedsHeadB\x0f\n" +
+	"needs_head\x18\xec\x04 \x01(\bR\tneedsHead\x129\n" +
+	"\aattempt\x18\xe4\x05 \x01(\v2\x1e.bivane.wire.v1.RequestAttemptR\aattemptB\x0f\n" +
 	"\r_expected_seqB\f\n" +
 	"\n" +
-	"_known_seq\"=\n" +
+	"_known_seq\"\xeb\x01\n" +
+	"\x0eRequestAttempt\x12!\n" +
+	"\frequest_hash\x18\x01 \x01(\x06R\vrequestHash\x12\x1f\n" +
+	"\vfence_count\x18\x02 \x01(\x04R\n" +
+	"fenceCount\x128\n" +
+	"\acommand\x18\x03 \x01(\x0e2\x1e.bivane.wire.v1.AttemptCommandR\acommand\x12\x1f\n" +
+	"\vchecked_seq\x18\x04 \x01(\x04R\n" +
+	"checkedSeq\x12\x19\n" +
+	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\x12\x1f\n" +
+	"\vlifetime_ms\x18\x06 \x01(\x03R\n" +
+	"lifetimeMs\"R\n" +
+	"\rAttemptResult\x12$\n" +
+	"\x0emay_be_applied\x18\x01 \x01(\bR\fmayBeApplied\x12\x1b\n" +
+	"\tclient_id\x18\x02 \x01(\tR\bclientId\"=\n" +
 	"\aParking\x122\n" +
 	"\x15required_state_vector\x18\x01 \x01(\fR\x13requiredStateVector\"\x8d\x01\n" +
 	"\fParkedUpdate\x12\x1b\n" +
@@ -5041,8 +5290,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\"+\n" +
 	"\x06Create\x12!\n" +
 	"\fcompletes_id\x18\x01 \x01(\bR\vcompletesId\"\b\n" +
-	"\x06Delete\"\b\n" +
-	"\x06Locate\"\x1a\n" +
+	"\x06Delete\"/\n" +
+	"\x06Locate\x12%\n" +
+	"\x0estarts_attempt\x18\x01 \x01(\bR\rstartsAttempt\"\x1a\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"a\n" +
 	"\bRelocate\x12\x1d\n" +
@@ -5132,7 +5382,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\x9d\r\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xe4\r\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -5186,7 +5436,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"range_data\x18\xe2\x03 \x01(\fR\trangeData\x12$\n" +
 	"\rcommitted_seq\x18\xbc\x05 \x01(\x04R\fcommittedSeq\x12\"\n" +
 	"\fis_throttled\x18\xe3\x03 \x01(\bR\visThrottled\x12\x1c\n" +
-	"\tis_unsent\x18\xe4\x03 \x01(\bR\bisUnsent\"m\n" +
+	"\tis_unsent\x18\xe4\x03 \x01(\bR\bisUnsent\x12E\n" +
+	"\x0eattempt_result\x18\xe4\x05 \x01(\v2\x1d.bivane.wire.v1.AttemptResultR\rattemptResult\"m\n" +
 	"\tReadRange\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x12!\n" +
 	"\fsnapshot_seq\x18\x02 \x01(\x04R\vsnapshotSeq\x12\x16\n" +
@@ -5275,7 +5526,13 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\vdelayed_key\x18\x06 \x01(\tR\n" +
 	"delayedKey\x12\x1f\n" +
 	"\vdelayed_seq\x18\a \x01(\x04R\n" +
-	"delayedSeq*\x82\x01\n" +
+	"delayedSeq*\x9f\x01\n" +
+	"\x0eAttemptCommand\x12\x1f\n" +
+	"\x1bATTEMPT_COMMAND_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16ATTEMPT_COMMAND_REFUSE\x10\x01\x12\x18\n" +
+	"\x14ATTEMPT_COMMAND_FIND\x10\x02\x12\x1b\n" +
+	"\x17ATTEMPT_COMMAND_PUBLISH\x10\x03\x12\x19\n" +
+	"\x15ATTEMPT_COMMAND_CLAIM\x10\x04*\x82\x01\n" +
 	"\fDocumentFlag\x12\x1d\n" +
 	"\x19DOCUMENT_FLAG_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11DOCUMENT_FLAG_YJS\x10\x01\x12\x1e\n" +
@@ -5331,151 +5588,157 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 	return file_bivane_wire_v1_request_proto_rawDescData
 }
 
-var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
-	(DocumentFlag)(0),                   // 0: bivane.wire.v1.DocumentFlag
-	(ErrorCode)(0),                      // 1: bivane.wire.v1.ErrorCode
-	(Tier)(0),                           // 2: bivane.wire.v1.Tier
-	(*Request)(nil),                     // 3: bivane.wire.v1.Request
-	(*Residency)(nil),                   // 4: bivane.wire.v1.Residency
-	(*Revoke)(nil),                      // 5: bivane.wire.v1.Revoke
-	(*EarlyRead)(nil),                   // 6: bivane.wire.v1.EarlyRead
-	(*Append)(nil),                      // 7: bivane.wire.v1.Append
-	(*Parking)(nil),                     // 8: bivane.wire.v1.Parking
-	(*ParkedUpdate)(nil),                // 9: bivane.wire.v1.ParkedUpdate
-	(*SnapshotGuard)(nil),               // 10: bivane.wire.v1.SnapshotGuard
-	(*CompactedSize)(nil),               // 11: bivane.wire.v1.CompactedSize
-	(*Read)(nil),                        // 12: bivane.wire.v1.Read
-	(*HistoryRead)(nil),                 // 13: bivane.wire.v1.HistoryRead
-	(*HistoryHead)(nil),                 // 14: bivane.wire.v1.HistoryHead
-	(*Version)(nil),                     // 15: bivane.wire.v1.Version
-	(*CachedContent)(nil),               // 16: bivane.wire.v1.CachedContent
-	(*Fragment)(nil),                    // 17: bivane.wire.v1.Fragment
-	(*ContentChunk)(nil),                // 18: bivane.wire.v1.ContentChunk
-	(*Snapshot)(nil),                    // 19: bivane.wire.v1.Snapshot
-	(*SnapshotBase)(nil),                // 20: bivane.wire.v1.SnapshotBase
-	(*CompactionSource)(nil),            // 21: bivane.wire.v1.CompactionSource
-	(*Create)(nil),                      // 22: bivane.wire.v1.Create
-	(*Delete)(nil),                      // 23: bivane.wire.v1.Delete
-	(*Locate)(nil),                      // 24: bivane.wire.v1.Locate
-	(*Move)(nil),                        // 25: bivane.wire.v1.Move
-	(*Relocate)(nil),                    // 26: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),                // 27: bivane.wire.v1.ShardCommand
-	(*DeletionMark)(nil),                // 28: bivane.wire.v1.DeletionMark
-	(*StopRegistration)(nil),            // 29: bivane.wire.v1.StopRegistration
-	(*VerifiedShardCommand)(nil),        // 30: bivane.wire.v1.VerifiedShardCommand
-	(*ShardRead)(nil),                   // 31: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),              // 32: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil),          // 33: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),                   // 34: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),                // 35: bivane.wire.v1.ShardListing
-	(*Backup)(nil),                      // 36: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),               // 37: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),                // 38: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),                     // 39: bivane.wire.v1.Restore
-	(*Response)(nil),                    // 40: bivane.wire.v1.Response
-	(*ReadRange)(nil),                   // 41: bivane.wire.v1.ReadRange
-	(*Timing)(nil),                      // 42: bivane.wire.v1.Timing
-	(*Ack)(nil),                         // 43: bivane.wire.v1.Ack
-	(*Edit)(nil),                        // 44: bivane.wire.v1.Edit
-	(*Ancestor)(nil),                    // 45: bivane.wire.v1.Ancestor
-	(*Page)(nil),                        // 46: bivane.wire.v1.Page
-	(*Location)(nil),                    // 47: bivane.wire.v1.Location
-	(*Error)(nil),                       // 48: bivane.wire.v1.Error
-	(*Interest)(nil),                    // 49: bivane.wire.v1.Interest
-	(*Delivery)(nil),                    // 50: bivane.wire.v1.Delivery
-	(*VerifiedShardCommand_Update)(nil), // 51: bivane.wire.v1.VerifiedShardCommand.Update
-	(*PublishSummaries)(nil),            // 52: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),                   // 53: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),               // 54: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),                 // 55: bivane.wire.v1.ReadChanges
-	(*Node)(nil),                        // 56: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),                 // 57: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),                      // 58: bivane.wire.v1.Record
-	(*Summary)(nil),                     // 59: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),                 // 60: bivane.wire.v1.SummaryPage
+	(AttemptCommand)(0),                 // 0: bivane.wire.v1.AttemptCommand
+	(DocumentFlag)(0),                   // 1: bivane.wire.v1.DocumentFlag
+	(ErrorCode)(0),                      // 2: bivane.wire.v1.ErrorCode
+	(Tier)(0),                           // 3: bivane.wire.v1.Tier
+	(*Request)(nil),                     // 4: bivane.wire.v1.Request
+	(*Residency)(nil),                   // 5: bivane.wire.v1.Residency
+	(*Revoke)(nil),                      // 6: bivane.wire.v1.Revoke
+	(*EarlyRead)(nil),                   // 7: bivane.wire.v1.EarlyRead
+	(*Append)(nil),                      // 8: bivane.wire.v1.Append
+	(*RequestAttempt)(nil),              // 9: bivane.wire.v1.RequestAttempt
+	(*AttemptResult)(nil),               // 10: bivane.wire.v1.AttemptResult
+	(*Parking)(nil),                     // 11: bivane.wire.v1.Parking
+	(*ParkedUpdate)(nil),                // 12: bivane.wire.v1.ParkedUpdate
+	(*SnapshotGuard)(nil),               // 13: bivane.wire.v1.SnapshotGuard
+	(*CompactedSize)(nil),               // 14: bivane.wire.v1.CompactedSize
+	(*Read)(nil),                        // 15: bivane.wire.v1.Read
+	(*HistoryRead)(nil),                 // 16: bivane.wire.v1.HistoryRead
+	(*HistoryHead)(nil),                 // 17: bivane.wire.v1.HistoryHead
+	(*Version)(nil),                     // 18: bivane.wire.v1.Version
+	(*CachedContent)(nil),               // 19: bivane.wire.v1.CachedContent
+	(*Fragment)(nil),                    // 20: bivane.wire.v1.Fragment
+	(*ContentChunk)(nil),                // 21: bivane.wire.v1.ContentChunk
+	(*Snapshot)(nil),                    // 22: bivane.wire.v1.Snapshot
+	(*SnapshotBase)(nil),                // 23: bivane.wire.v1.SnapshotBase
+	(*CompactionSource)(nil),            // 24: bivane.wire.v1.CompactionSource
+	(*Create)(nil),                      // 25: bivane.wire.v1.Create
+	(*Delete)(nil),                      // 26: bivane.wire.v1.Delete
+	(*Locate)(nil),                      // 27: bivane.wire.v1.Locate
+	(*Move)(nil),                        // 28: bivane.wire.v1.Move
+	(*Relocate)(nil),                    // 29: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),                // 30: bivane.wire.v1.ShardCommand
+	(*DeletionMark)(nil),                // 31: bivane.wire.v1.DeletionMark
+	(*StopRegistration)(nil),            // 32: bivane.wire.v1.StopRegistration
+	(*VerifiedShardCommand)(nil),        // 33: bivane.wire.v1.VerifiedShardCommand
+	(*ShardRead)(nil),                   // 34: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),              // 35: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil),          // 36: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),                   // 37: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),                // 38: bivane.wire.v1.ShardListing
+	(*Backup)(nil),                      // 39: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),               // 40: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),                // 41: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),                     // 42: bivane.wire.v1.Restore
+	(*Response)(nil),                    // 43: bivane.wire.v1.Response
+	(*ReadRange)(nil),                   // 44: bivane.wire.v1.ReadRange
+	(*Timing)(nil),                      // 45: bivane.wire.v1.Timing
+	(*Ack)(nil),                         // 46: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 47: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 48: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 49: bivane.wire.v1.Page
+	(*Location)(nil),                    // 50: bivane.wire.v1.Location
+	(*Error)(nil),                       // 51: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 52: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 53: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 54: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 55: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 56: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 57: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 58: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 59: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 60: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 61: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 62: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 63: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
-	4,  // 0: bivane.wire.v1.Request.residency:type_name -> bivane.wire.v1.Residency
-	7,  // 1: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
-	12, // 2: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
-	19, // 3: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	22, // 4: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	23, // 5: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	24, // 6: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	25, // 7: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	27, // 8: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	31, // 9: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	32, // 10: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	34, // 11: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	39, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	26, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	52, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	53, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	54, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	55, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
-	13, // 18: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
-	41, // 19: bivane.wire.v1.Request.read_range:type_name -> bivane.wire.v1.ReadRange
-	5,  // 20: bivane.wire.v1.Request.revoke:type_name -> bivane.wire.v1.Revoke
-	3,  // 21: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
-	11, // 22: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	10, // 23: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
-	8,  // 24: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
-	20, // 25: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	49, // 26: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	16, // 27: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	36, // 28: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	45, // 29: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
-	46, // 30: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	17, // 31: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	48, // 32: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	21, // 33: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	20, // 34: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	56, // 35: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	57, // 36: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	57, // 37: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	57, // 38: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	58, // 39: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	59, // 40: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
-	29, // 41: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
-	28, // 42: bivane.wire.v1.ShardCommand.deletion_mark:type_name -> bivane.wire.v1.DeletionMark
-	51, // 43: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
-	33, // 44: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	57, // 45: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	37, // 46: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	19, // 47: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	44, // 48: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	9,  // 49: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	38, // 50: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	48, // 51: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	58, // 52: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	43, // 53: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	46, // 54: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	47, // 55: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	58, // 56: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	17, // 57: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	35, // 58: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	37, // 59: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	36, // 60: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	9,  // 61: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	60, // 62: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
-	14, // 63: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
-	15, // 64: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
-	42, // 65: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
-	19, // 66: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	44, // 67: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	58, // 68: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	1,  // 69: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	2,  // 70: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	2,  // 71: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	46, // 72: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	48, // 73: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	5,  // 0: bivane.wire.v1.Request.residency:type_name -> bivane.wire.v1.Residency
+	8,  // 1: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
+	15, // 2: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
+	22, // 3: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
+	25, // 4: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	26, // 5: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	27, // 6: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	28, // 7: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	30, // 8: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	34, // 9: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	35, // 10: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	37, // 11: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	42, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	29, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	55, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	56, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	57, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	58, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	16, // 18: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
+	44, // 19: bivane.wire.v1.Request.read_range:type_name -> bivane.wire.v1.ReadRange
+	6,  // 20: bivane.wire.v1.Request.revoke:type_name -> bivane.wire.v1.Revoke
+	4,  // 21: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
+	14, // 22: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	13, // 23: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
+	11, // 24: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
+	9,  // 25: bivane.wire.v1.Append.attempt:type_name -> bivane.wire.v1.RequestAttempt
+	0,  // 26: bivane.wire.v1.RequestAttempt.command:type_name -> bivane.wire.v1.AttemptCommand
+	23, // 27: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
+	52, // 28: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	19, // 29: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	39, // 30: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	48, // 31: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
+	49, // 32: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	20, // 33: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	51, // 34: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	24, // 35: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	23, // 36: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
+	59, // 37: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	60, // 38: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	60, // 39: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	60, // 40: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	61, // 41: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	62, // 42: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	32, // 43: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
+	31, // 44: bivane.wire.v1.ShardCommand.deletion_mark:type_name -> bivane.wire.v1.DeletionMark
+	54, // 45: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	36, // 46: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	60, // 47: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	40, // 48: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	22, // 49: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	47, // 50: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	12, // 51: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	41, // 52: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	51, // 53: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	61, // 54: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	46, // 55: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	49, // 56: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	50, // 57: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	61, // 58: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	20, // 59: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	38, // 60: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	40, // 61: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	39, // 62: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	12, // 63: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	63, // 64: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	17, // 65: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
+	18, // 66: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
+	45, // 67: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
+	10, // 68: bivane.wire.v1.Response.attempt_result:type_name -> bivane.wire.v1.AttemptResult
+	22, // 69: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	47, // 70: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	61, // 71: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	2,  // 72: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	3,  // 73: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	3,  // 74: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	49, // 75: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	51, // 76: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -5508,21 +5771,21 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_Revoke)(nil),
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[4].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[7].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[9].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[10].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[11].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[33].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[34].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[43].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[46].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[12].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[13].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[35].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[36].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[45].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   49,
+			NumEnums:      4,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,6 +107,9 @@ func (c *call) appendEdit() *protocol.Error {
 		response, failure := c.submitRequest(request)
 		return c.writeJobResult(newAppendResult(response, failure, conflict))
 	}
+	if edits.IsAnonymous {
+		return c.serveAnonymousAppend(edits, conflict)
+	}
 	return c.serveJob(jobSpec{
 		body: data,
 		run: func(ctx context.Context) jobResult {

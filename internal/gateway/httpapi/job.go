@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -43,6 +44,8 @@ type jobResult struct {
 	failure *protocol.Error
 	status  int
 	body    any
+	// refusalFence is the argument of Target.OnRefusal, or nil.
+	refusalFence *wire.Request
 }
 
 func newJobResult(body any, failure *protocol.Error) jobResult {
@@ -55,6 +58,8 @@ type job struct {
 	done      chan struct{}
 	result    jobResult
 	expiresAt time.Time
+	// shared is set for an append without client_id. The request that has taken the job owns it.
+	shared *sharedAppend
 }
 
 func (j *job) isExpired() bool {
@@ -169,11 +174,15 @@ func (c *call) joinJob(joined *job, spec jobSpec) (isAnswer bool, failure *proto
 	}
 }
 
+func getResultLifetime(body []byte) time.Duration {
+	return minResultLifetime + time.Duration(len(body))*time.Second/minUploadBytesPerSecond
+}
+
 // startJob passes the request's memory to the job. A revocation of its token ends the job's context.
 func (c *call) startJob(spec jobSpec) *job {
 	ctx, cancel := context.WithTimeout(context.Background(), maxJobDuration)
 	started, gate, bodyMemory := &job{cancel: cancel, done: make(chan struct{})}, c.config.Gate, c.bodyMemory
-	lifetime, run := minResultLifetime+time.Duration(len(spec.body))*time.Second/minUploadBytesPerSecond, spec.run
+	lifetime, run := getResultLifetime(spec.body), spec.run
 	c.bodyMemory = nil
 	gate.Reserve(admission.Background, callBytes)
 	ctx, stopWatch := c.config.Verifier.BindContext(ctx, c.grant, auth.Scope{ID: c.target.DocumentID})
@@ -200,8 +209,12 @@ func (c *call) awaitJob(awaited *job) *protocol.Error {
 		if failure := c.checkStall(); failure != nil {
 			return failure
 		}
-		return protocol.NewError(protocol.CodeInProgress, "the request needs more time and continues at this node; repeat it to get its result")
+		return newInProgressError()
 	}
+}
+
+func newInProgressError() *protocol.Error {
+	return protocol.NewError(protocol.CodeInProgress, "the request needs more time and continues at this node; repeat it to get its result")
 }
 
 func (c *call) writeJobResult(result jobResult) *protocol.Error {

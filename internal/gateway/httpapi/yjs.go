@@ -55,6 +55,8 @@ type Target struct {
 	KeepsDeleted bool
 	// RequiresGCChoice refuses the import of a state with deleted content, because the request has no parameter gc.
 	RequiresGCChoice bool
+	// OnRefusal, unless it is nil, receives the request that makes a refusal of StoreUpdate final for a later attempt too. See IsRefusalFinal.
+	OnRefusal func(fence *wire.Request)
 }
 
 // ApplyGrant sets what follows from the token of a request that needs permission. requestedLabel may be nil.
@@ -133,8 +135,32 @@ func (c *call) storeYjsUpdate() *protocol.Error {
 		return failure
 	}
 	c.target.RequiresGCChoice = !c.query.values.Has("gc")
-	return c.serveJob(jobSpec{body: data, run: func(ctx context.Context) jobResult {
-		seq, failure := c.config.Yjs.StoreUpdate(ctx, c.target, data)
-		return newJobResult(snapshotBody{Seq: seq}, failure)
-	}})
+	return c.serveJob(jobSpec{
+		body: data,
+		run: func(ctx context.Context) jobResult {
+			var fence *wire.Request
+			target := c.target
+			target.OnRefusal = func(request *wire.Request) { fence = request }
+			seq, failure := c.config.Yjs.StoreUpdate(ctx, target, data)
+			result := newJobResult(snapshotBody{Seq: seq}, failure)
+			result.refusalFence = fence
+			return result
+		},
+		// The client may have sent other attempts, to other nodes, since the job's fence.
+		acceptJoined: func(result jobResult) (bool, *protocol.Error) {
+			if result.refusalFence == nil {
+				return true, nil
+			}
+			return IsRefusalFinal(c.submitRequest(result.refusalFence.CloneVT()))
+		},
+	})
+}
+
+// IsRefusalFinal takes the result of a wire.AttemptCommand_ATTEMPT_COMMAND_REFUSE. It reports whether no attempt of the request
+// has taken effect. The error is set unless the attempts that have started are excluded.
+func IsRefusalFinal(response *wire.Response, failure *protocol.Error) (bool, *protocol.Error) {
+	if failure != nil && failure.Code != protocol.CodeNotFound {
+		return false, failure
+	}
+	return !response.GetAttemptResult().GetMayBeApplied(), nil
 }

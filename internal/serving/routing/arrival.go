@@ -66,6 +66,9 @@ func ClassifyRequest(request *wire.Request) admission.Class {
 	case *wire.Request_ShardBatchRead: // Edits and commits wait for the recoveries that send it.
 		return admission.Control
 	case *wire.Request_Append:
+		if request.GetAppend().Attempt.GetCommand() != wire.AttemptCommand_ATTEMPT_COMMAND_UNSPECIFIED {
+			return admission.Read // It must overtake the slow edit that it describes.
+		}
 		return admission.Edit
 	case *wire.Request_ShardList:
 		return admission.Repair

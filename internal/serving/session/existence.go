@@ -90,3 +90,15 @@ func (m *Manager) submitToExisting(key string, request *wire.Request, done func(
 		findDocument()
 	}
 }
+
+// startAttempt serves wire.Locate.starts_attempt, for a write that its gateway prepares in several steps.
+func (m *Manager) startAttempt(key string, request *wire.Request, done func(*wire.Response)) {
+	fenceCount := m.fenceCounts[fenceID{key: key, isForAppends: true}]
+	if request.HistoryId != 0 || m.isKnownToExist(key) {
+		m.env.Clock.Schedule(0, func() { done(&wire.Response{FenceCount: fenceCount}) })
+		return
+	}
+	m.confirmExistence(key, request.Tenant, m.env.Clock.Now()-request.GetElapsed(), func(response *wire.Response) {
+		done(&wire.Response{Error: response.Error, FenceCount: fenceCount})
+	})
+}

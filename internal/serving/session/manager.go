@@ -123,6 +123,10 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 		m.env.Clock.Schedule(0, func() { done(response) })
 		return
 	}
+	if request.GetLocate().GetStartsAttempt() {
+		m.startAttempt(key, request, done)
+		return
+	}
 	if request.GetAppend().GetRequiresDocument() && request.HistoryId == 0 {
 		m.submitToExisting(key, request, respond)
 		return

@@ -21,22 +21,13 @@ func GetAppendFlags(keepsDeleted bool) uint32 {
 	return wire.FlagYjs
 }
 
-// StoreUpdate implements httpapi.Yjs.
-func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data []byte) (seq uint64, failure *protocol.Error) {
-	ctx = attachTarget(ctx, target)
+// attemptUpdate returns a refusal that is not final yet.
+func (h *Handler) attemptUpdate(ctx context.Context, target httpapi.Target, data []byte, attempt *updateAttempt) (seq uint64, failure *protocol.Error) {
 	memory := h.newMergeMemory()
 	defer memory.Release()
-	if failure := h.reserveInput(ctx, memory, data); failure != nil {
-		return 0, failure
-	}
-	release, failure := h.admitRequestInput(ctx, len(data))
+	update, failure := h.parseUpload(ctx, memory, data)
 	if failure != nil {
 		return 0, failure
-	}
-	update, err := yjs.ParseClientSequence(data)
-	release()
-	if err != nil {
-		return 0, protocol.NewError(protocol.CodeInvalidYjsUpdate, "the body is an %v", err)
 	}
 	// Concatenated updates are no state.
 	target.RequiresGCChoice = target.RequiresGCChoice && bytes.Equal(update.Encode(), data)
@@ -44,7 +35,10 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 		h.compactor.addWriter(target.DocumentID)
 		defer h.compactor.removeWriter(target.DocumentID)
 	}
-	loaded, failure := h.loadForUpdate(ctx, target, update, memory)
+	loaded, needsDocument, failure := h.loadForUpdate(ctx, target, update, memory)
+	if loaded != nil {
+		attempt.historyID, attempt.checkedSeq = loaded.historyID, loaded.Seq
+	}
 	if failure != nil || target.IsDryRun {
 		return 0, failure
 	}
@@ -55,6 +49,12 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	}
 	if request == nil {
 		return loaded.Seq, h.commitFlags(ctx, target.DocumentID, loaded, target.KeepsDeleted)
+	}
+	if request.Attempt, failure = attempt.awaitStart(ctx, needsDocument); failure != nil {
+		return 0, failure
+	}
+	if target.ClientID == "" {
+		target.ClientID = deriveClientID(target, loaded, request)
 	}
 	storedBytes, hasCompactedSize := loaded.StoredBytes+len(request.Edits[0]), request.CompactedSize != nil
 	seq, failure = h.submitAppend(ctx, target, loaded, request)
@@ -107,29 +107,29 @@ func (h *Handler) AppendToFullDocument(ctx context.Context, target httpapi.Targe
 }
 
 // loadForUpdate refuses an update that Yjs would apply in part. It creates a missing document only for an
-// update that an empty one accepts.
+// update that an empty one accepts, and otherwise sets needsDocument.
 func (h *Handler) loadForUpdate(
 	ctx context.Context, target httpapi.Target, update *yjs.Update, memory *mergeMemory,
-) (*loadedDocument, *protocol.Error) {
+) (loaded *loadedDocument, needsDocument bool, failure *protocol.Error) {
 	empty := MergedDocument{Content: yjs.Document{KeepsDeleted: target.KeepsDeleted}}
 	refusal := empty.checkUpdate(target, update)
 	if refusal == nil && update.MemoryBytes() > service.MaxDocumentBytes {
 		empty.Content.Apply(update)
 		refusal = checkSize(update, len(empty.Content.EncodeDifference(nil)))
 	}
-	loaded, failure := h.loadDocument(ctx, loadOptions{
+	loaded, failure = h.loadDocument(ctx, loadOptions{
 		documentID: target.DocumentID, historyID: target.HistoryID, memory: memory, keepsDeleted: target.KeepsDeleted,
 		first: &wire.Read{Create: target.HistoryID == 0 && refusal == nil && !target.IsDryRun},
 	})
 	switch {
 	case failure == nil && target.ComparesContent && loaded.Content.HasConflict(update):
-		return nil, protocol.NewError(protocol.CodeYjsIDConflict, "the document has other content under an ID of the update at seq %d", loaded.Seq)
+		return loaded, false, protocol.NewError(protocol.CodeYjsIDConflict, "the document has other content under an ID of the update at seq %d", loaded.Seq)
 	case failure == nil:
-		return loaded, loaded.checkUpdate(target, update)
+		return loaded, refusal != nil, loaded.checkUpdate(target, update)
 	case failure.Code == protocol.CodeNotFound && target.HistoryID == 0:
-		return nil, cmp.Or(refusal, failure)
+		return nil, false, cmp.Or(refusal, failure)
 	default:
-		return nil, failure
+		return nil, false, failure
 	}
 }
 
