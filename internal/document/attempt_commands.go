@@ -98,7 +98,9 @@ func (s *Split) findAppend(request *wire.Append) *wire.Response {
 	counts := s.getFenceCounts()
 	entry := s.findUnansweredByID(counts, request.ClientId)
 	if entry == nil {
-		entry = s.findUnanswered(counts, func(entry *wire.UnansweredAppend) bool { return entry.RequestHash == request.Attempt.RequestHash && entry.ClaimId == 0 })
+		entry = s.findUnanswered(counts, func(entry *wire.UnansweredAppend) bool {
+			return entry.RequestHash == request.Attempt.RequestHash && entry.ClaimId == 0
+		})
 	}
 	if entry == nil {
 		return &wire.Response{}
@@ -126,7 +128,9 @@ func (s *Split) claimAppend(request *wire.Append, reply func(*wire.Response)) {
 	switch {
 	case s.findUnansweredByID(s.state.FenceCounts, request.ClientId).GetClaimId() == claimID:
 		// The repetition of a committed claim does not wait for the slow edits of other clients.
-		s.log.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{AttemptResult: &wire.AttemptResult{ClientId: request.ClientId}} })
+		s.log.ReplyWhenConfirmed(reply, func() *wire.Response {
+			return &wire.Response{AttemptResult: &wire.AttemptResult{ClientId: request.ClientId}}
+		})
 		return
 	case entry == nil:
 		pending.response.Error = wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
