@@ -17,4 +17,4 @@ A model acting as an independent tester listed these limits. Each argument was c
 ## Outcome
 
 The first three tests now pass. A [stop token](../decisions/stop-token-confirmation.md) needs the home shard while a member is silent, the upgrade from the first release takes its list of nodes from the operator,
-and a [refused HTTP append](../decisions/late-attempts.md) is fenced. That fence needs a log, so **`TestStartedAttemptHasNoEffectAfterAMissingDocumentRefusesItsRepetition`** is expected to fail.
+and a [refused HTTP append](../decisions/late-attempts.md) is fenced. That fence needs a log, so a missing document has [another rule](refusal-by-missing-document.md).
