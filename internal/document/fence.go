@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -64,9 +65,9 @@ func (s *Split) ExecuteFenced(attempt Attempt) {
 	case isCountedMove && attempt.HasArrived:
 		// The answer changes nothing, so any count will do, and concurrent moves to one site all succeed.
 		s.getPipeline() // A new owner has none yet, which executeAfterFence would take for the end of its ownership.
-		s.executeAfterFence(attempt, raiseMoves, false)
+		s.executeAfterFence(attempt, s.raiseMoves, false)
 	case s.refuseIfFenced(attempt):
-	case request.GetAppend().GetAttempt().GetCommand() != wire.AttemptCommand_ATTEMPT_COMMAND_UNSPECIFIED:
+	case request.IsAttemptCommand():
 		s.executeAttemptCommand(request.GetAppend(), attempt.Reply)
 	case request.GetAppend() != nil:
 		attempt.Execute(request, func(response *wire.Response) { s.finishAppend(attempt, response) })
@@ -80,7 +81,7 @@ func (s *Split) ExecuteFenced(attempt Attempt) {
 			case s.pipeline != nil && s.refuseIfFenced(attempt):
 				// Another attempt of this move may have raised the count, and still runs under it.
 			default:
-				s.executeAfterFence(attempt, raiseMoves, true)
+				s.executeAfterFence(attempt, s.raiseMoves, true)
 			}
 		})
 	default:
@@ -104,7 +105,12 @@ func (s *Split) refuseIfFenced(attempt Attempt) bool {
 	return failure != nil
 }
 
-func raiseMoves(counts *wire.FenceCounts, next uint64) { counts.Moves = next }
+func (s *Split) raiseMoves(counts *wire.FenceCounts, next uint64) {
+	counts.Moves = next
+	if s.env.ClusterVersion.IsAtLeast(version.Cluster6) {
+		counts.MovesTimeMs = s.env.Clock.AgreedTime().UnixMilli()
+	}
+}
 
 // finishAppend fences only a refusal. Every failover repeats appends, and the client's window already excludes
 // a second effect of an accepted one.
@@ -157,8 +163,12 @@ func getOtherCount(counts *wire.FenceCounts) uint64 {
 }
 
 func (s *Split) refuseAttempt(attempt Attempt, failure *wire.Error) {
-	fenceCount := getCurrentCount(s.getFenceCounts(), attempt.Request)
-	s.awaitReply(&pendingReply{split: s, reply: attempt.Reply, response: wire.Response{Error: failure, FenceCount: fenceCount}})
+	counts := s.getFenceCounts()
+	pending := &pendingReply{split: s, reply: attempt.Reply, response: wire.Response{Error: failure, FenceCount: getCurrentCount(counts, attempt.Request)}}
+	if attempt.Request.GetMove() != nil {
+		pending.response.FenceTimeMs = counts.GetMovesTimeMs()
+	}
+	s.awaitReply(pending)
 }
 
 func (s *Split) changeFenceCounts(change func(*wire.FenceCounts)) {

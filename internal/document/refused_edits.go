@@ -26,14 +26,32 @@ const (
 // other clients are evicted meanwhile. The bounds last for one ownership. Losing one costs its client a retry.
 type refusalBounds struct {
 	counts *simplelru.LRU[uint64, uint64]
+	// evictedCounts has, for each remainder of an edit's hash, a count that no evicted refusal exceeds. It is nil until counts
+	// is full, and then lets any number of clients pass, unless a refusal with the same remainder precedes each of their attempts.
+	evictedCounts *[maxRefusalBoundCount]uint64
 }
 
-func (b *refusalBounds) add(request *wire.Append, count uint64) {
+// findEvictedCount returns a count of at most counts.EvictedRefusal that no evicted refusal of request exceeds.
+func (b *refusalBounds) findEvictedCount(counts *wire.FenceCounts, request *wire.Append) uint64 {
+	lowest := counts.GetEvictedRefusal()
+	if bound, isKnown := b.get(request); isKnown {
+		lowest = min(lowest, bound)
+	}
+	if b.evictedCounts != nil {
+		lowest = min(lowest, b.evictedCounts[hashEdit(request)%maxRefusalBoundCount])
+	}
+	return lowest
+}
+
+func (b *refusalBounds) add(counts *wire.FenceCounts, request *wire.Append) {
 	if b.counts == nil {
 		b.counts, _ = simplelru.NewLRU[uint64, uint64](maxRefusalBoundCount, nil)
 	}
 	if key := hashClient(request); !b.counts.Contains(key) {
-		b.counts.Add(key, count)
+		b.counts.Add(key, getAppendCount(counts))
+	}
+	if b.evictedCounts == nil && b.counts.Len() == maxRefusalBoundCount {
+		b.evictedCounts = (*[maxRefusalBoundCount]uint64)(slices.Repeat([]uint64{counts.GetEvictedRefusal()}, maxRefusalBoundCount))
 	}
 }
 
@@ -96,10 +114,7 @@ func (p *pipeline) findRefusalCount(request *wire.Append) uint64 {
 	if index := findRefusalIndex(counts, request); index >= 0 {
 		return counts.RefusedEdits[index].Count
 	}
-	if bound, isKnown := p.refusalBounds.get(request); isKnown {
-		return min(bound, counts.GetEvictedRefusal())
-	}
-	return counts.GetEvictedRefusal()
+	return p.refusalBounds.findEvictedCount(counts, request)
 }
 
 // checkRefusal returns an error if request, whose attempt has started with count, may precede a refusal of its edit.
@@ -107,7 +122,7 @@ func (p *pipeline) checkRefusal(request *wire.Append, count uint64) *wire.Error 
 	if count >= p.findRefusalCount(request) {
 		return nil
 	}
-	p.refusalBounds.add(request, getAppendCount(p.state.FenceCounts))
+	p.refusalBounds.add(p.state.FenceCounts, request)
 	// The gateway would repeat a fenced attempt, but only the client knows whether it still wants this edit.
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request may be an earlier attempt of a refused append; repeat it if it is not")
 }
@@ -117,7 +132,11 @@ func (p *pipeline) recordRefusal(counts *wire.FenceCounts, request *wire.Append,
 	forgetRefusal(counts, request)
 	counts.RefusedEdits, counts.LastRefusal = append(counts.RefusedEdits, &wire.RefusedEdit{EditHash: hashEdit(request), Count: count}), count
 	if len(counts.RefusedEdits) > maxRefusedEditCount {
-		counts.RefusedEdits, counts.EvictedRefusal = counts.RefusedEdits[1:], counts.RefusedEdits[0].Count
+		evicted := counts.RefusedEdits[0]
+		counts.RefusedEdits, counts.EvictedRefusal = counts.RefusedEdits[1:], evicted.Count
+		if evictedCounts := p.refusalBounds.evictedCounts; evictedCounts != nil {
+			evictedCounts[evicted.EditHash%maxRefusalBoundCount] = evicted.Count
+		}
 	}
 }
 

@@ -30,7 +30,7 @@ type heldWrites struct {
 func (f *fixture) holdFirstWrite() *heldWrites {
 	held := &heldWrites{fixture: f}
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
-		if request.GetRead() == nil && request.GetLocate() == nil && !isAttemptCommand(request) {
+		if request.GetRead() == nil && request.GetLocate() == nil && !request.IsAttemptCommand() {
 			if held.requests = append(held.requests, request); len(held.requests) == 1 {
 				held.resume = func() { done(execute()) }
 				return
@@ -102,7 +102,7 @@ func TestRepetitionGetsTheRetryableFailureOfASlowAppend(t *testing.T) {
 	f.requireWriteOutcome("201 ", "PUT /v1/docs/notes", "")
 	var failAttempt func()
 	f.service.SetInterceptor(func(_ string, request *wire.Request, execute func() *wire.Response, done func(*wire.Response)) {
-		if response := execute(); request.GetAppend() != nil && !isAttemptCommand(request) && failAttempt == nil {
+		if response := execute(); request.GetAppend() != nil && !request.IsAttemptCommand() && failAttempt == nil {
 			failAttempt = func() {
 				done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the edit is still being replicated"))
 			}
@@ -222,8 +222,4 @@ func TestSlowReadSendsItsFirstByteBeforeItsContent(t *testing.T) {
 	readUntil(s, (*protocol.ServerMessage).GetInProgress)
 	finish(nil)
 	require.Len(t, readUntil(s, (*protocol.ServerMessage).GetResponse).Page.Edits, 1)
-}
-
-func isAttemptCommand(request *wire.Request) bool {
-	return request.GetAppend().GetAttempt().GetCommand() != wire.AttemptCommand_ATTEMPT_COMMAND_UNSPECIFIED
 }

@@ -21,3 +21,13 @@ With or without it, four of six concurrent commands for different sites timed ou
 `TestWaitingAttemptDoesNotUndoAMoveWithoutIsRetry` is expected to fail.
 
 **Outcome.** Every confirmed move now raises [a count of its own](../decisions/late-attempts.md), and that test passes.
+
+## Outcome in 0.4.1
+
+An independent test noted that a move without `fence_count` could still undo a later one: its gateway repeated it with each new count. The owner now logs the time at which it raises the count of moves,
+and the gateway takes a count only if that time precedes the request. Otherwise it answers `unavailable`. `TestStartedMoveWithoutAFenceCountDoesNotUndoALaterMove` fails without this.
+
+Never renewing the count needs no clock, but a plain move would then get a 503 whenever the previous one used another node. The chosen rule fails only if two agreed clocks differ by more than the time from the abandoned attempt to the
+later move's answer. `fence_count` still needs no clock.
+
+A request that is delayed before it reaches any node has the same bytes and arrival as a new one. No rule of a node can exclude it, unless the client has passed a count.

@@ -14,7 +14,7 @@ It publishes its own ID after 1.5 s, and answers `in_progress` only if that has 
 | A client ID from the hash alone | Two clients with equal bodies would get two acks for one edit |
 | A redirect or an error field with the ID | Clients that follow the documentation of 0.4.0 ignore it |
 | Publish every append before its edit | Two more commits for each fast append, and concurrent equal appends would share entries |
-| Answer a publication after its commit | That commit follows the slow edit's. The owner answers at once, and the command has the class of a read so that it overtakes the edit on a link |
+| Answer a publication after its commit | That commit follows the slow edit's. The owner answers at once, and the command overtakes the edit on a link. Real nodes answered `unavailable` until it did |
 
 **Cost.** An append above 64 KiB without `client_id` takes one more round trip to the owner, and one that needs over 1.5 s two more commits. The entries need cluster version 6.
 A publication is lost if the owner changes before it has committed, and the edit can then be stored twice. So it can after `unavailable`, whose outcome is unknown.

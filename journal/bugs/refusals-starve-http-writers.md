@@ -26,3 +26,9 @@ Sessions and appends without `client_id` do not pass this check. No edit is lost
 ## Test
 
 `TestWriterProceedsWhileOtherClientsAreRefusedContinuously` in `internal/harness/simulation` fails without the remembered count, and the test after it fails if a refusal does not remove that count.
+
+## Outcome in 0.4.1
+
+An independent test inferred that more than 4,096 excluded clients would starve again, because each evicts another's remembered count. Once that table is full, the owner also keeps one evicted count for each of 4,096 remainders
+of the edits' hashes (32 KiB). An attempt is then excluded only if a refusal with its remainder was evicted since its gateway's count: at 175 refusals a second, 4% of the retries after 1 s, however many clients write.
+`TestManyWritersProceedWhileOtherClientsAreRefusedContinuously` in `internal/document` fails without it.

@@ -12,12 +12,12 @@
 - The owner checks that count when it orders the edit, because a staged edit waits long after it has arrived.
 - If the document has changed between the check and the fence, the gateway reads it again, and answers with a success if it has the update.
 - A repetition that takes a job's refusal logs another fence. The entry of the first shows that no attempt has been accepted since, so the refusal stands while others edit.
-- The client ID of a `PATCH` is a hash of its planned edit, so an attempt that outlasts a success adds no equal edit.
+- The client ID of a `PATCH` follows from that hash, so an attempt that outlasts a success adds no edit.
 - A missing document has [its own rule](refusal-by-missing-document.md).
 
 The first version put the document's seq in the 503. The gateway took that for a request to renew `known_seq`, and repeated the attempt until its deadline. Real nodes showed that.
 
-**Cost.** A refusal takes one commit. The same body then gets one 503 at each other node. A node without a record of the document sends one more request, beside its read. An attempt that has planned other bytes than a successful one,
-or a native upload, can still add an edit whose content the document has.
+**Cost.** A refusal takes one commit. The same body then gets one 503 at each other node. A node without a record of the document sends one more request, beside its read. A native upload needs a client ID of its own to omit its echo,
+so its late attempt can still add an edit whose content the document has.
 
 **Tests.** `TestRunningPatchHasNoEffectAfterItsRepetitionIsRefused` and the three after it, in `internal/harness/simulation/http_attempt_cases_test.go`.

@@ -1564,10 +1564,12 @@ type FenceCounts struct {
 	// The count of the last refusal, and that of the last one that refused_edits had no room for.
 	LastRefusal    uint64 `protobuf:"varint,5,opt,name=last_refusal,json=lastRefusal,proto3" json:"last_refusal,omitempty"`
 	EvictedRefusal uint64 `protobuf:"varint,6,opt,name=evicted_refusal,json=evictedRefusal,proto3" json:"evicted_refusal,omitempty"`
-	// Needs cluster version 6.
+	// The fields below need cluster version 6.
 	UnansweredAppends []*UnansweredAppend `protobuf:"bytes,7,rep,name=unanswered_appends,json=unansweredAppends,proto3" json:"unanswered_appends,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The Unix time at which moves has last risen.
+	MovesTimeMs   int64 `protobuf:"varint,8,opt,name=moves_time_ms,json=movesTimeMs,proto3" json:"moves_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FenceCounts) Reset() {
@@ -1647,6 +1649,13 @@ func (x *FenceCounts) GetUnansweredAppends() []*UnansweredAppend {
 		return x.UnansweredAppends
 	}
 	return nil
+}
+
+func (x *FenceCounts) GetMovesTimeMs() int64 {
+	if x != nil {
+		return x.MovesTimeMs
+	}
+	return 0
 }
 
 // UnansweredAppend is a slow append without a client_id of its own, whose client may repeat it at another node.
@@ -2344,7 +2353,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0ereplaced_index\x18\xd8\x02 \x01(\x04R\rreplacedIndex\x12\x1e\n" +
 	"\n" +
 	"last_epoch\x18\xdc\x01 \x01(\x04R\tlastEpoch\x12;\n" +
-	"\x19replaced_snapshot_indexes\x18\xf0\x01 \x03(\x04R\x17replacedSnapshotIndexesJ\x04\b\x06\x10\a\"\xb4\x02\n" +
+	"\x19replaced_snapshot_indexes\x18\xf0\x01 \x03(\x04R\x17replacedSnapshotIndexesJ\x04\b\x06\x10\a\"\xd8\x02\n" +
 	"\vFenceCounts\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\x04R\x06others\x12\x14\n" +
@@ -2352,7 +2361,8 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\rrefused_edits\x18\x04 \x03(\v2\x1b.bivane.disk.v1.RefusedEditR\frefusedEdits\x12!\n" +
 	"\flast_refusal\x18\x05 \x01(\x04R\vlastRefusal\x12'\n" +
 	"\x0fevicted_refusal\x18\x06 \x01(\x04R\x0eevictedRefusal\x12O\n" +
-	"\x12unanswered_appends\x18\a \x03(\v2 .bivane.disk.v1.UnansweredAppendR\x11unansweredAppends\"\x91\x01\n" +
+	"\x12unanswered_appends\x18\a \x03(\v2 .bivane.disk.v1.UnansweredAppendR\x11unansweredAppends\x12\"\n" +
+	"\rmoves_time_ms\x18\b \x01(\x03R\vmovesTimeMs\"\x91\x01\n" +
 	"\x10UnansweredAppend\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\x06R\vrequestHash\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x19\n" +

@@ -504,6 +504,7 @@ func (m *FenceCounts) CloneVT() *FenceCounts {
 	r.Moves = m.Moves
 	r.LastRefusal = m.LastRefusal
 	r.EvictedRefusal = m.EvictedRefusal
+	r.MovesTimeMs = m.MovesTimeMs
 	if rhs := m.RefusedEdits; rhs != nil {
 		tmpContainer := make([]*RefusedEdit, len(rhs))
 		for k, v := range rhs {
@@ -2191,6 +2192,11 @@ func (m *FenceCounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MovesTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovesTimeMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.UnansweredAppends) > 0 {
 		for iNdEx := len(m.UnansweredAppends) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.UnansweredAppends[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3446,6 +3452,9 @@ func (m *FenceCounts) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MovesTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MovesTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7492,6 +7501,25 @@ func (m *FenceCounts) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovesTimeMs", wireType)
+			}
+			m.MovesTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovesTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

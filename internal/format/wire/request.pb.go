@@ -3785,6 +3785,8 @@ type Response struct {
 	IsUnsent bool `protobuf:"varint,484,opt,name=is_unsent,json=isUnsent,proto3" json:"is_unsent,omitempty"`
 	// For RequestAttempt.command.
 	AttemptResult *AttemptResult `protobuf:"bytes,740,opt,name=attempt_result,json=attemptResult,proto3" json:"attempt_result,omitempty"`
+	// For the ERROR_CODE_FENCED of a move: FenceCounts.moves_time_ms.
+	FenceTimeMs   int64 `protobuf:"varint,741,opt,name=fence_time_ms,json=fenceTimeMs,proto3" json:"fence_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4104,6 +4106,13 @@ func (x *Response) GetAttemptResult() *AttemptResult {
 		return x.AttemptResult
 	}
 	return nil
+}
+
+func (x *Response) GetFenceTimeMs() int64 {
+	if x != nil {
+		return x.FenceTimeMs
+	}
+	return 0
 }
 
 // Reads up to service.RangeBytes of a snapshot that an earlier read has returned. It needs Request.history_id and no
@@ -5382,7 +5391,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\xe4\r\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\x89\x0e\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -5437,7 +5446,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\rcommitted_seq\x18\xbc\x05 \x01(\x04R\fcommittedSeq\x12\"\n" +
 	"\fis_throttled\x18\xe3\x03 \x01(\bR\visThrottled\x12\x1c\n" +
 	"\tis_unsent\x18\xe4\x03 \x01(\bR\bisUnsent\x12E\n" +
-	"\x0eattempt_result\x18\xe4\x05 \x01(\v2\x1d.bivane.wire.v1.AttemptResultR\rattemptResult\"m\n" +
+	"\x0eattempt_result\x18\xe4\x05 \x01(\v2\x1d.bivane.wire.v1.AttemptResultR\rattemptResult\x12#\n" +
+	"\rfence_time_ms\x18\xe5\x05 \x01(\x03R\vfenceTimeMs\"m\n" +
 	"\tReadRange\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x12!\n" +
 	"\fsnapshot_seq\x18\x02 \x01(\x04R\vsnapshotSeq\x12\x16\n" +

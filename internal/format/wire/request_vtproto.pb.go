@@ -1200,6 +1200,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsThrottled = m.IsThrottled
 	r.IsUnsent = m.IsUnsent
 	r.AttemptResult = m.AttemptResult.CloneVT()
+	r.FenceTimeMs = m.FenceTimeMs
 	if rhs := m.Acks; rhs != nil {
 		tmpContainer := make([]*Ack, len(rhs))
 		for k, v := range rhs {
@@ -4748,6 +4749,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FenceTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceTimeMs))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.AttemptResult != nil {
 		size, err := m.AttemptResult.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7411,6 +7419,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.AttemptResult != nil {
 		l = m.AttemptResult.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FenceTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16212,6 +16223,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 741:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTimeMs", wireType)
+			}
+			m.FenceTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

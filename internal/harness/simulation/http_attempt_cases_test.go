@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -17,10 +18,13 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/httpapi"
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -204,6 +208,16 @@ func TestRunningPatchAddsNoEditAfterItsRepetitionHasSucceeded(t *testing.T) {
 		c.requirePatch("", "A", baseUpdate)
 		release()
 		require.EqualValues(t, 1, c.readLastSeq())
+
+		// The two attempts find different parts of this update in the document.
+		merged := yjs.MergeValidUpdates([][]byte{unrelatedUpdate, yjstest.EncodeInsertion(4, 0, "more")})
+		release = c.holdRequests("G", hasEdit)
+		c.requirePatch("in_progress", "G", merged)
+		c.requirePatch("", "A", unrelatedUpdate)
+		c.requirePatch("", "A", merged)
+		release()
+		c.requirePatch("", "G", merged)
+		require.EqualValues(t, 3, c.readLastSeq())
 	})
 }
 
@@ -250,4 +264,35 @@ func TestSlowAnonymousAppendIsFoundAfterARestartOfTheOwnerUntilItExpires(t *test
 			})
 		})
 	}
+}
+
+func newAttemptCommand(command wire.AttemptCommand, clientID string) *wire.Request {
+	attempt := &wire.RequestAttempt{Command: command, RequestHash: 1, LifetimeMs: time.Hour.Milliseconds()}
+	return &wire.Request{Operation: &wire.Request_Append{Append: &wire.Append{ClientId: clientID, FirstClientSeq: 1, Attempt: attempt}}}
+}
+
+func TestPublicationOvertakesItsSlowEdit(t *testing.T) {
+	s := newScript(t)
+	s.writeAt("X")
+	s.getNode("X").Uplink = &world.Uplink{BytesPerSecond: 256 << 10}
+	s.submitRequest(s.getNode("X"), newLargeAppend(3<<20), func(*wire.Response) {})
+	s.RunFor(1500 * time.Millisecond)
+	response := s.Submit(s.getNode("X"), s.id, newAttemptCommand(wire.AttemptCommand_ATTEMPT_COMMAND_PUBLISH, "first"))
+	require.Equal(t, "first", response.AttemptResult.GetClientId(), "%v", response.Error)
+}
+
+func TestPublishedAppendIsFoundAfterItsOwnerHasCrashedBeforeTheCommit(t *testing.T) {
+	s := newScript(t)
+	s.writeAt("G")
+	s.partitionSites("A", "BC")
+	published := s.Submit(s.getNode("A"), s.id, newAttemptCommand(wire.AttemptCommand_ATTEMPT_COMMAND_PUBLISH, "first"))
+	require.Equal(t, "first", published.AttemptResult.GetClientId())
+	s.getNode("A").Crash()
+	found := s.Submit(s.getNode("G"), s.id, newAttemptCommand(wire.AttemptCommand_ATTEMPT_COMMAND_FIND, "second"))
+	require.Nil(t, found.Error)
+	var symptom error
+	if found.AttemptResult.GetClientId() != "first" {
+		symptom = errors.New("the repetition would store its edit under another client ID")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

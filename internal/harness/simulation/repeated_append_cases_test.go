@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -160,4 +161,20 @@ func newDependentAppend() *wire.Request {
 	request := newHTTPAppend("writer", 2)
 	request.GetAppend().RequiresDocument = true
 	return request
+}
+
+// An HTTP client gives up on G, repeats its move at A, and then moves the document again.
+func TestStartedMoveWithoutAFenceCountDoesNotUndoALaterMove(t *testing.T) {
+	newMove := func(site string) *wire.Request {
+		return &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: site}}}
+	}
+	s := newScript(t)
+	s.writeAt("G")
+	deliver := s.startDelayedAppend(newMove("B"), "ABC")
+	require.Nil(t, s.Submit(s.getNode("A"), s.id, newMove("B")).Error)
+	require.Nil(t, s.Submit(s.getNode("A"), s.id, newMove("A")).Error)
+	require.Contains(t, deliver().GetMessage(), "another move was answered")
+	require.Equal(t, "A", location.Owner(s.Submit(s.getNode("A"), s.id, wire.NewLocateRequest()).Location.Record).Site)
+	// F has no count either, but its move is new.
+	require.Nil(t, s.Submit(s.getNode("F"), s.id, newMove("B")).Error)
 }

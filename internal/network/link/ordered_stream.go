@@ -29,7 +29,8 @@ func (c *connection) isInTransit(stream *orderedStream) bool {
 
 // findStream returns nil unless an earlier message of the stream of message is in transit. It accepts a nil connection.
 func (c *connection) findStream(message *wire.Message) *orderedStream {
-	if c == nil || len(c.bulk.streams) == 0 {
+	// An attempt command must overtake the slow edit that it describes.
+	if c == nil || len(c.bulk.streams) == 0 || message.GetRequest().IsAttemptCommand() {
 		return nil
 	}
 	if stream := c.bulk.streams[streamID{message.Key, classifyMessage(message)}]; c.isInTransit(stream) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -100,4 +101,20 @@ func TestBroadcastOfAWriterWaitsForItsSubscription(t *testing.T) {
 	opened := p.openAmongWriters(newAppend(2, "second"))
 	p.router.Do(func() { opened.Broadcast(&wire.Broadcast{Data: []byte("hello")}) })
 	require.True(t, p.RunUntil(2*farRTT, func() bool { return slices.Contains(relayed, "hello") }))
+}
+
+func TestWriterAmongManyReceivesABroadcastThatFollowsItsOpen(t *testing.T) {
+	p := newRequestPath(t)
+	sender := p.openSession(0, service.OpenOptions{ClientID: "sender"})
+	opened := p.openAmongWriters(newAppend(2, "second"))
+	sender.sendBroadcast("early")
+	p.RunFor(2 * time.Second)
+	sender.sendBroadcast("late")
+	p.RunFor(time.Second)
+	require.Contains(t, opened.broadcasts, "sender: late")
+	var symptom error
+	if !slices.Contains(opened.broadcasts, "sender: early") {
+		symptom = fmt.Errorf("the session has received only %q", opened.broadcasts)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

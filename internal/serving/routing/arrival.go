@@ -66,8 +66,8 @@ func ClassifyRequest(request *wire.Request) admission.Class {
 	case *wire.Request_ShardBatchRead: // Edits and commits wait for the recoveries that send it.
 		return admission.Control
 	case *wire.Request_Append:
-		if request.GetAppend().Attempt.GetCommand() != wire.AttemptCommand_ATTEMPT_COMMAND_UNSPECIFIED {
-			return admission.Read // It must overtake the slow edit that it describes.
+		if request.IsAttemptCommand() {
+			return admission.Read // Its route may be holding the edits back.
 		}
 		return admission.Edit
 	case *wire.Request_ShardList:

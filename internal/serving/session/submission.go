@@ -145,6 +145,11 @@ func (s submission) handleResponse(response *wire.Response, responder *link.Peer
 			s.done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request timed out: %s", failure.Message), nil)
 			return
 		}
+		if clock := s.manager.env.Clock; response.FenceTimeMs > clock.AgreedTime().Add(s.receivedAt-clock.Now()).UnixMilli() {
+			// That answer may have been the one to a repetition of this move, or to a move that its client has sent afterwards.
+			s.done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "another move was answered after this one had started; repeat it if it still applies"), nil)
+			return
+		}
 		next := s.copyRequest()
 		next.FenceCount, s.isRetry = response.FenceCount, true
 		// An abandoned snapshot or move that has raised the count is still valid under it.

@@ -38,7 +38,13 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	start := &wire.Request{HistoryId: target.HistoryID, Tenant: uint32(target.Tenant), Operation: &wire.Request_Locate{Locate: &wire.Locate{StartsAttempt: true}}}
 	h.config.Service.Submit(target.DocumentID, start, func(response *wire.Response) { attempt.started <- response })
 	attempt.requestHash = xxhash.Sum64(fmt.Appendf(nil, "%x %t %t %s", xxhash.Sum64(data), target.KeepsDeleted, target.RequiresGCChoice, target.Subject))
-	if seq, failure = h.attemptUpdate(ctx, target, data, attempt); !dependsOnDocument(failure) {
+	seq, failure = h.attemptUpdate(ctx, target, data, attempt)
+	if code := failure.GetCode(); code == protocol.CodeClientSeqReused || code == protocol.CodeClientIDTaken {
+		// Another attempt has stored other bytes under the derived ID. The next read shows whether that was all of the update.
+		target.ClientID = service.MakeRequestClientID(rand.Text())
+		seq, failure = h.attemptUpdate(ctx, target, data, attempt)
+	}
+	if !dependsOnDocument(failure) {
 		return seq, failure
 	}
 	return h.finishRefusal(ctx, target, data, attempt, failure)
@@ -58,6 +64,7 @@ func dependsOnDocument(failure *protocol.Error) bool {
 func (a *updateAttempt) awaitStart(ctx context.Context, needsDocument bool) (*wire.RequestAttempt, *protocol.Error) {
 	select {
 	case response := <-a.started:
+		a.started <- response // The attempt may plan another edit.
 		if needsDocument && response.Error != nil {
 			return nil, protocol.NewError(protocol.CodeUnavailable, "the update was not stored, because at its start: %s", problem.FromWire(response.Error).Message)
 		}
@@ -67,11 +74,14 @@ func (a *updateAttempt) awaitStart(ctx context.Context, needsDocument bool) (*wi
 	}
 }
 
-// deriveClientID returns one ID for all attempts that plan request, so that the client's window stores only the first.
-// The document keeps that edit at least until its next snapshot or history, which change the ID.
-func deriveClientID(target httpapi.Target, loaded *loadedDocument, request *wire.Append) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%x %d %d %d %s",
-		sha256.Sum256(request.Edits[0]), request.Flags, loaded.historyID, loaded.source.SnapshotIndex, target.Subject))
+// deriveClientID returns one ID for all attempts, so that the client's window stores only the first. A later upload
+// of the same update has no edit, unless the document has lost it: with its history, or with an opaque snapshot.
+func (a *updateAttempt) deriveClientID(loaded *loadedDocument) string {
+	var snapshotIndex uint64
+	if loaded.format != formatYjs {
+		snapshotIndex = loaded.source.SnapshotIndex
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%x %d %d", a.requestHash, loaded.historyID, snapshotIndex))
 	return service.MakeRequestClientID(base32.StdEncoding.EncodeToString(digest[:]))
 }
 

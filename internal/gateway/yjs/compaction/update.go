@@ -54,7 +54,7 @@ func (h *Handler) attemptUpdate(ctx context.Context, target httpapi.Target, data
 		return 0, failure
 	}
 	if target.ClientID == "" {
-		target.ClientID = deriveClientID(target, loaded, request)
+		target.ClientID = attempt.deriveClientID(loaded)
 	}
 	storedBytes, hasCompactedSize := loaded.StoredBytes+len(request.Edits[0]), request.CompactedSize != nil
 	seq, failure = h.submitAppend(ctx, target, loaded, request)
