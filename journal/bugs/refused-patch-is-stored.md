@@ -20,4 +20,4 @@ The first version put the document's seq in the 503. The gateway took that for a
 **Cost.** A refusal takes one commit. The same body then gets one 503 at each other node. A node without a record of the document sends one more request, beside its read. A native upload needs a client ID of its own to omit its echo,
 so its late attempt can still add an edit whose content the document has.
 
-**Tests.** `TestRunningPatchHasNoEffectAfterItsRepetitionIsRefused` and the three after it, in `internal/harness/simulation/http_attempt_cases_test.go`.
+**Tests.** `TestRunningPatchHasNoEffectAfterItsRepetitionIsRefused` and the four after it, in `internal/harness/simulation/http_attempt_cases_test.go`.

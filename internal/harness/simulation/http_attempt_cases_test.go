@@ -221,6 +221,17 @@ func TestRunningPatchAddsNoEditAfterItsRepetitionHasSucceeded(t *testing.T) {
 	})
 }
 
+func TestPatchIsStoredAgainAfterASnapshotHasDroppedIt(t *testing.T) {
+	runWithHTTPCluster(t, func(t *testing.T, c *httpCluster) {
+		c.requireAppend("", 1, "A", "")
+		c.requirePatch("", "A", baseUpdate)
+		snapshot := &wire.Snapshot{Seq: 2, Data: unrelatedUpdate}
+		require.Nil(t, c.Submit(c.getNode("A"), c.id, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: snapshot}}).Error)
+		c.requirePatch("", "A", baseUpdate)
+		require.EqualValues(t, 3, c.readLastSeq())
+	})
+}
+
 func TestSlowAnonymousAppendIsStoredOnceAcrossNodes(t *testing.T) {
 	for _, query := range []string{"", "expected_seq=0"} {
 		t.Run(query, func(t *testing.T) {

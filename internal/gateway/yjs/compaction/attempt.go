@@ -39,8 +39,8 @@ func (h *Handler) StoreUpdate(ctx context.Context, target httpapi.Target, data [
 	h.config.Service.Submit(target.DocumentID, start, func(response *wire.Response) { attempt.started <- response })
 	attempt.requestHash = xxhash.Sum64(fmt.Appendf(nil, "%x %t %t %s", xxhash.Sum64(data), target.KeepsDeleted, target.RequiresGCChoice, target.Subject))
 	seq, failure = h.attemptUpdate(ctx, target, data, attempt)
-	if code := failure.GetCode(); code == protocol.CodeClientSeqReused || code == protocol.CodeClientIDTaken {
-		// Another attempt has stored other bytes under the derived ID. The next read shows whether that was all of the update.
+	if code := failure.GetCode(); code == protocol.CodeClientSeqReused || code == protocol.CodeAlreadyApplied || code == protocol.CodeClientIDTaken {
+		// The derived ID has an edit already. The next read shows whether the document holds all of the update.
 		target.ClientID = service.MakeRequestClientID(rand.Text())
 		seq, failure = h.attemptUpdate(ctx, target, data, attempt)
 	}
@@ -74,14 +74,9 @@ func (a *updateAttempt) awaitStart(ctx context.Context, needsDocument bool) (*wi
 	}
 }
 
-// deriveClientID returns one ID for all attempts, so that the client's window stores only the first. A later upload
-// of the same update has no edit, unless the document has lost it: with its history, or with an opaque snapshot.
-func (a *updateAttempt) deriveClientID(loaded *loadedDocument) string {
-	var snapshotIndex uint64
-	if loaded.format != formatYjs {
-		snapshotIndex = loaded.source.SnapshotIndex
-	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%x %d %d", a.requestHash, loaded.historyID, snapshotIndex))
+// deriveClientID returns one ID for all attempts, so that the client's window stores only the first.
+func (a *updateAttempt) deriveClientID() string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%x %d", a.requestHash, a.historyID))
 	return service.MakeRequestClientID(base32.StdEncoding.EncodeToString(digest[:]))
 }
 

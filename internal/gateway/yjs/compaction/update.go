@@ -54,10 +54,13 @@ func (h *Handler) attemptUpdate(ctx context.Context, target httpapi.Target, data
 		return 0, failure
 	}
 	if target.ClientID == "" {
-		target.ClientID = attempt.deriveClientID(loaded)
+		target.ClientID = attempt.deriveClientID()
 	}
 	storedBytes, hasCompactedSize := loaded.StoredBytes+len(request.Edits[0]), request.CompactedSize != nil
 	seq, failure = h.submitAppend(ctx, target, loaded, request)
+	if failure == nil && seq <= loaded.lastSeq {
+		return 0, protocol.NewError(protocol.CodeClientSeqReused, "the document has lost the content of the equal update at seq %d", seq)
+	}
 	// compactFullDocument would otherwise wait for the memory of this request.
 	loaded.Content = yjs.Document{}
 	memory.Release()
