@@ -24,7 +24,7 @@ each kept one replica loaded without a bound. The budget saw that only after a c
 | Unpin the queue, and nothing else | On real processes the owner had 4,800 loaded replicas and 570 of 614 MiB live. The archive's queue referred to about 70,000 unloaded ones. No count of loaded replicas shows that, so one test uses a weak pointer |
 | Close any replica 250 ms after its last request on a full node | A large write, a stream or a deletion works for longer, and would start again without end. Each step on the state machine, and each wait for a duty, now keeps the replica |
 
-A share is held for at most 10 s. A replica that stays longer is open, is moving or waits for its home shard, and those have their own bounds. Without that limit, a few unreachable home shards would stop all repairs.
+A share is held until the replica's move starts or it is idle, and for at most 10 s. A replica that stays longer is open, or waits for an upload or its home shard, and those have their own bounds. Without that limit, a few unreachable home shards would stop all repairs.
 
 ## What remains
 

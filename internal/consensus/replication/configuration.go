@@ -21,6 +21,8 @@ func (r *Replica) ProposeConfiguration(edit func(*wire.Configuration), done func
 	if done == nil {
 		done = func(bool) {}
 	}
+	// The slots of moves bound their replicas from here on.
+	r.releaseSweepShare()
 	r.leadership.leader.ProposeConfiguration(next)
 	r.leadership.configurationDone, r.leadership.configurationIndex = done, next.Index
 	r.drainOutbox()

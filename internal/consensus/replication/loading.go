@@ -76,10 +76,12 @@ func (e *Engine) unloadIdleReplicas() {
 		}
 		e.unloadCursor--
 		replica := e.loaded[e.unloadCursor]
-		if replica.sweepShareEndsAt <= e.getTime() {
+		// An idle replica that stays for a duty does so only while memory is ample.
+		isIdle := replica.isIdle(pressure)
+		if isIdle || replica.sweepShareEndsAt <= e.getTime() {
 			replica.releaseSweepShare()
 		}
-		if replica.isIdle(pressure) && (pressure != memoryAmple || replica.prepareClose()) {
+		if isIdle && (pressure != memoryAmple || replica.prepareClose()) {
 			replica.closeIdle()
 			budget -= idleChecksPerUnload
 		} else if replica.releaseFollowers() {
