@@ -186,7 +186,7 @@ func (p *upload) start() {
 // plan sets the first index to upload.
 func (p *upload) plan() (needsBase bool) {
 	previous, split := p.Previous, p.Split
-	firstIndex, _ := p.Replica.AppliedRange()
+	firstIndex, _ := p.Split.Content().GetLogRange()
 	historyID, generation := p.Replica.History()
 	p.historyID, p.progress, p.nextIndex = historyID, &wire.ArchiveProgress{}, firstIndex
 	if previous.HistoryId != historyID {
@@ -245,7 +245,7 @@ func (p *upload) sendValues() {
 }
 
 func (p *upload) sendSegments() {
-	if firstIndex, _ := p.Replica.AppliedRange(); p.nextIndex < firstIndex {
+	if firstIndex, _ := p.Split.Content().GetLogRange(); p.nextIndex < firstIndex {
 		p.finish(nil) // A snapshot has truncated the log meanwhile, so the next task needs a base.
 		return
 	}

@@ -100,6 +100,9 @@ func (p *pendingReply) addAck(seq uint64) {
 func (s *Split) orderEdit(author *client, clientSeq uint64, data []byte, arrival arrivedAppend) (uint64, *wire.Error) {
 	request := arrival.request
 	nextClientSeq, state := author.getNextClientSeq(), s.pipeline.state
+	if clientSeq < nextClientSeq && s.clients.hasCopiedEdit(author, clientSeq) {
+		return 0, wire.NewError(wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, "client_seq %d belongs to an edit that was copied from another document", clientSeq)
+	}
 	first, failure := s.clients.findSharedReceipt(author, clientSeq, data, request)
 	if first.seq == 0 && failure == nil && clientSeq < nextClientSeq {
 		first, failure = findRetriedReceipt(author, clientSeq, data)

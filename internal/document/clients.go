@@ -116,7 +116,7 @@ func (t *clientTable) recordAccepted(author *client, edit *wire.Edit, isLarge bo
 func (t *clientTable) recordApplied(edit *wire.Edit, isExpirable, isLarge bool) (violation error) {
 	author := t.findClient(edit.ClientId)
 	isStart, previousBytes := author.appliedClientSeq == 0, author.getPermanentBytes()
-	if edit.ClientSeq != author.appliedClientSeq+1 && (!isStart || !t.canStartAnywhere(author.id)) {
+	if edit.ClientSeq != author.appliedClientSeq+1 && (!isStart || !t.canStartAnywhere(author.id) && !t.isCopied(edit.Seq)) {
 		violation = fmt.Errorf("edit %d violates I4: it has client_seq %d, but the last applied one is %d", edit.Seq, edit.ClientSeq, author.appliedClientSeq)
 		author.clearWindow()
 		isStart = true

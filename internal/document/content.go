@@ -22,6 +22,12 @@ type Content struct {
 	lastScanEnd scanEnd
 }
 
+// GetLogRange is Log.AppliedRange without the entries of a discarded copy, which a transfer may keep in the log.
+func (c *Content) GetLogRange() (first, last uint64) {
+	first, last = c.log.AppliedRange()
+	return max(first, c.state.ContentStartIndex), last
+}
+
 // ReadSnapshot returns the part with the byte at offset of the snapshot at a log index. It returns nil
 // unless that is the applied snapshot.
 func (c *Content) ReadSnapshot(index uint64, offset int) (*wire.Page, *wire.Fragment) {
@@ -62,7 +68,7 @@ func (c *Content) ReadEdits(after, endSeq uint64, offset int) (*wire.Page, *wire
 
 // scanEdits returns at least one edit. Most scans continue the last one or start the log, and need no search.
 func (c *Content) scanEdits(after, endSeq uint64) (edits []*wire.Edit) {
-	if first, _ := c.log.AppliedRange(); after == 0 {
+	if first, _ := c.GetLogRange(); after == 0 {
 		edits = c.scanFrom(first, after, endSeq)
 	} else if after == c.lastScanEnd.seq {
 		edits = c.scanFrom(max(first, c.lastScanEnd.index+1), after, endSeq)
@@ -98,7 +104,7 @@ type scanEnd struct{ seq, index uint64 }
 // findIndex returns a log index whose next command holds the edit that follows seq. Without such an
 // edit, that command is the last one.
 func (c *Content) findIndex(seq uint64) uint64 {
-	first, last := c.log.AppliedRange()
+	first, last := c.GetLogRange()
 	laterOffset := sort.Search(int(last-first+1), func(offset int) bool {
 		isLater := true
 		c.log.ScanCommands(first+uint64(offset), func(entry *wire.Entry) bool {

@@ -45,7 +45,7 @@ func (s *Split) CanDeferDuties() bool {
 
 // isUnfinishedRestore reports whether the document has no duty until the next part of its restore.
 func isUnfinishedRestore(state *wire.DocumentState, configuration *wire.Configuration) bool {
-	return (state.Restore != nil || configuration.CreatedByRestore) && !isLastPart(state.Restore)
+	return (state.Restore != nil || configuration.CreatedByRestore) && !state.Restore.IsLastPart()
 }
 
 // GetDutyProgress implements replication.DutyHolder.
@@ -260,7 +260,7 @@ func (s *Split) truncateArchived() {
 
 // GetFirstNeededIndex returns the first log index that the document's content needs.
 func (s *Split) GetFirstNeededIndex() uint64 {
-	firstIndex, _ := s.log.AppliedRange()
+	firstIndex, _ := s.content.GetLogRange()
 	return max(firstIndex, s.state.ReplacedIndex+1)
 }
 

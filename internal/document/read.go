@@ -9,7 +9,7 @@ func (s *Split) Confirm(request *wire.Read, reply func(*wire.Response)) {
 		return
 	}
 	s.log.ReplyWhenConfirmed(reply, func() *wire.Response {
-		if failure := s.checkRestored(); failure != nil {
+		if failure := s.checkReadable(request); failure != nil {
 			return &wire.Response{Error: failure}
 		}
 		if maxBytes := request.Backup.GetMaxSizeBytes(); maxBytes > 0 && s.SizeBytes() > maxBytes {

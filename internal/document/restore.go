@@ -14,14 +14,12 @@ func (s *Split) checkRestored() *wire.Error {
 	applied := s.state.Restore
 	hasStarted := applied != nil || s.log.Configuration().CreatedByRestore ||
 		s.pipeline != nil && (s.pipeline.state.Restore != nil || s.pipeline.isReservedForRestore)
-	if !hasStarted || isLastPart(applied) {
+	if !hasStarted || applied.IsLastPart() {
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the document is being restored or copied; if `bivane restore` or the copy was interrupted, repeat it")
 }
-
-func isLastPart(part *wire.Restore) bool { return part != nil && part.PartIndex+1 == part.PartCount }
 
 // IsRestoring reports whether the document refuses clients because its restore has not finished.
 func (s *Split) IsRestoring() bool { return s.checkRestored() != nil }
@@ -35,13 +33,13 @@ func (s *Split) WasCopied() bool { return s.state.Restore.GetIsCopy() }
 // HasStoredLastPart reports whether the checkpoint in values is from after the end of a restore.
 func HasStoredLastPart(values Values) bool {
 	stored, _ := values.Get(stateName)
-	return isLastPart(disk.Decode[wire.DocumentState](stored).Restore)
+	return disk.Decode[wire.DocumentState](stored).Restore.IsLastPart()
 }
 
 // IsFirstPart reports whether Restore would accept request as the document's first content.
 func (s *Split) IsFirstPart(request *wire.Restore) bool {
 	state := s.getPipeline().state
-	return state.Restore == nil && state.Seq == 0 && request.PartIndex == 0 && request.PartCount > 0 &&
+	return (state.Restore == nil || canReplace(request, state)) && state.Seq == 0 && request.PartIndex == 0 && request.PartCount > 0 &&
 		continuesState(cmp.Or(request.Part, &wire.DocumentPart{}), state)
 }
 
@@ -60,7 +58,7 @@ func (s *Split) Restore(request *wire.Restore, reply func(*wire.Response)) {
 	if hasStagedEdit(request.Part) {
 		data, previousSeq = request.Part.Edits[0].Data, request.Part.Edits[0].Seq-1
 	}
-	if request.PartIndex >= getNextPartIndex(s.getPipeline().state) {
+	if state := s.getPipeline().state; request.PartIndex >= getNextPartIndex(state) || canReplace(request, state) && request.Part != nil {
 		if failure := s.checkGrowth(request.Part.SizeVT()); failure != nil {
 			reply(&wire.Response{Error: failure})
 			return
@@ -71,9 +69,12 @@ func (s *Split) Restore(request *wire.Restore, reply func(*wire.Response)) {
 		isCurrent: func() bool { return s.pipeline.state.Seq == previousSeq },
 		finish: func(partIndexes []uint64) {
 			isSameRun := request.RunId != 0 && request.RunId == s.pipeline.state.Restore.GetRunId()
-			isRepeated := request.PartIndex < getNextPartIndex(s.pipeline.state) && !isSameRun
-			failure := s.acceptPart(request, partIndexes)
-			s.awaitReply(&pendingReply{split: s, reply: reply, response: wire.Response{Error: failure, IsPartRepeated: isRepeated}})
+			isRepeated := request.PartIndex < getNextPartIndex(s.pipeline.state) && !isSameRun && !canReplace(request, s.pipeline.state)
+			pending := &pendingReply{split: s, reply: reply, response: wire.Response{Error: s.acceptPart(request, partIndexes), IsPartRepeated: isRepeated}}
+			if request.Source != nil {
+				pending.response.RestoreStatus = s.buildRestoreStatus(s.pipeline.state)
+			}
+			s.awaitReply(pending)
 		},
 	})
 }
@@ -86,7 +87,10 @@ func getNextPartIndex(state *wire.DocumentState) uint32 {
 }
 
 func copyWithoutPart(restore *wire.Restore) *wire.Restore {
-	return &wire.Restore{RestoreId: restore.RestoreId, RunId: restore.RunId, PartIndex: restore.PartIndex, PartCount: restore.PartCount, IsCopy: restore.IsCopy}
+	return &wire.Restore{
+		RestoreId: restore.RestoreId, RunId: restore.RunId, PartIndex: restore.PartIndex, PartCount: restore.PartCount,
+		IsCopy: restore.IsCopy, Source: restore.Source.CloneVT(), MinGeneration: restore.MinGeneration,
+	}
 }
 
 func hasStagedEdit(part *wire.DocumentPart) bool {
@@ -95,8 +99,12 @@ func hasStagedEdit(part *wire.DocumentPart) bool {
 
 func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Error {
 	pipeline, part := s.getPipeline(), cmp.Or(request.Part, &wire.DocumentPart{})
-	state, nextIndex := pipeline.state, getNextPartIndex(pipeline.state)
-	switch {
+	state, minGeneration := pipeline.state, s.getMinGeneration()
+	if canReplace(request, state) {
+		state = state.CloneVT()
+		discardContent(state)
+	}
+	switch nextIndex := getNextPartIndex(state); {
 	case state.Restore == nil && state.Seq > 0, state.Restore != nil && state.Restore.RestoreId != request.RestoreId:
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_EXPECTED_SEQ_MISMATCH,
 			"the document already has other content, up to seq %d", state.Seq)
@@ -112,12 +120,14 @@ func (s *Split) acceptPart(request *wire.Restore, partIndexes []uint64) *wire.Er
 		return failure
 	}
 	pipeline.stopIndex()
+	pipeline.state, pipeline.firstSeq = state, min(pipeline.firstSeq, state.Seq+1)
 	if snapshot := part.Snapshot; snapshot != nil {
 		state.Seq, state.SnapshotSeq = snapshot.Seq, snapshot.Seq
 		state.SnapshotBytes = uint64(len(snapshot.Data))
 	}
 	state.Restore = copyWithoutPart(request)
 	state.Restore.IsCopy = request.IsCopy && s.env.ClusterVersion.IsAtLeast(version.Cluster6)
+	state.Restore.MinGeneration = minGeneration
 	command := s.pipeline.reserveBatch(maxBatchBytes + part.SizeVT())
 	command.Restore, command.Edits = state.Restore.CloneVT(), part.Edits
 	pipeline.addFlags(command, part.Flags)
@@ -160,7 +170,7 @@ func CheckFirstPart(request *wire.Restore) *wire.Error {
 func checkRestoredWatermarks(request *wire.Restore, part *wire.DocumentPart, state *wire.DocumentState) *wire.Error {
 	retention, lastSeq := state.ClientRetention, state.Seq+part.Snapshot.GetSeq()+uint64(len(part.Edits))
 	expiredSeq := max(part.ExpiredSeq, part.ExpiredRequestSeq, retention.GetExpired().GetSeq(), retention.GetExpiredRequests().GetSeq())
-	if isLastPart(request) && expiredSeq > lastSeq {
+	if request.IsLastPart() && expiredSeq > lastSeq {
 		return wire.NewError(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST,
 			"expired_seq or expired_request_seq is %d, and the document's last seq is %d", expiredSeq, lastSeq)
 	}
@@ -202,6 +212,9 @@ func continuesState(part *wire.DocumentPart, state *wire.DocumentState) bool {
 
 // applyRestore applies what a part has beyond an ordinary command, which then follows.
 func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
+	if command.Restore.PartIndex == 0 && s.state.Seq > 0 {
+		s.discardCopy(entry.Index)
+	}
 	for _, history := range command.Restore.Part.GetClients() {
 		if author := s.clients.findClient(history.ClientId); history.LastClientSeq > author.appliedClientSeq {
 			s.clients.counts.PermanentBytes -= author.getPermanentBytes()
@@ -229,8 +242,8 @@ func (t *clientTable) prepareRestoredEdit(edit *wire.Edit) bool {
 		return false
 	}
 	isNext := edit.ClientSeq == author.appliedClientSeq+1
-	if !isNext && t.getForgottenSeq(edit.ClientId) > 0 {
-		// The window expired and started again during the backup.
+	if !isNext && (t.getForgottenSeq(edit.ClientId) > 0 || t.isCopied(edit.Seq)) {
+		// The window expired and started again during the backup, or a snapshot of the copy's source has its earlier edits.
 		author.clearWindow()
 		return true
 	}

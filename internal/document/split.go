@@ -184,6 +184,9 @@ func (s *Split) applyCommand(entry *wire.Entry, command *wire.DocumentCommand) {
 	if len(command.DutyMarks) > 0 {
 		s.applyMarks(command.DutyMarks)
 	}
+	if command.Restore != nil && s.state.ContentStartIndex > 0 {
+		s.log.TruncateLog(s.state.ContentStartIndex - 1)
+	}
 }
 
 func (s *Split) recordEpochStart(epoch uint64, ownerSite string) {

@@ -1355,8 +1355,10 @@ type DocumentState struct {
 	LastEpoch uint64 `protobuf:"varint,220,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	// The log indexes of the snapshots that a later one has replaced, and that follow an entry which is still needed. In order.
 	ReplacedSnapshotIndexes []uint64 `protobuf:"varint,240,rep,packed,name=replaced_snapshot_indexes,json=replacedSnapshotIndexes,proto3" json:"replaced_snapshot_indexes,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The entries before this log index belong to a copy that was discarded. Cluster version 6.
+	ContentStartIndex uint64 `protobuf:"varint,610,opt,name=content_start_index,json=contentStartIndex,proto3" json:"content_start_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DocumentState) Reset() {
@@ -1548,6 +1550,13 @@ func (x *DocumentState) GetReplacedSnapshotIndexes() []uint64 {
 		return x.ReplacedSnapshotIndexes
 	}
 	return nil
+}
+
+func (x *DocumentState) GetContentStartIndex() uint64 {
+	if x != nil {
+		return x.ContentStartIndex
+	}
+	return 0
 }
 
 // FenceCounts holds the lowest count that an attempt of each kind must carry (I11). It is immutable. Appends
@@ -2325,7 +2334,7 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12!\n" +
 	"\fpart_indexes\x18\x02 \x03(\x04R\vpartIndexes\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x84\b\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xb5\b\n" +
 	"\rDocumentState\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
@@ -2353,7 +2362,8 @@ const file_bivane_disk_v1_disk_proto_rawDesc = "" +
 	"\x0ereplaced_index\x18\xd8\x02 \x01(\x04R\rreplacedIndex\x12\x1e\n" +
 	"\n" +
 	"last_epoch\x18\xdc\x01 \x01(\x04R\tlastEpoch\x12;\n" +
-	"\x19replaced_snapshot_indexes\x18\xf0\x01 \x03(\x04R\x17replacedSnapshotIndexesJ\x04\b\x06\x10\a\"\xd8\x02\n" +
+	"\x19replaced_snapshot_indexes\x18\xf0\x01 \x03(\x04R\x17replacedSnapshotIndexes\x12/\n" +
+	"\x13content_start_index\x18\xe2\x04 \x01(\x04R\x11contentStartIndexJ\x04\b\x06\x10\a\"\xd8\x02\n" +
 	"\vFenceCounts\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x16\n" +
 	"\x06others\x18\x02 \x01(\x04R\x06others\x12\x14\n" +

@@ -457,6 +457,7 @@ func (m *DocumentState) CloneVT() *DocumentState {
 	r.LoggedBytes = m.LoggedBytes
 	r.ReplacedIndex = m.ReplacedIndex
 	r.LastEpoch = m.LastEpoch
+	r.ContentStartIndex = m.ContentStartIndex
 	if rhs := m.Restore; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *Restore }); ok {
 			r.Restore = vtpb.CloneVT()
@@ -1949,6 +1950,13 @@ func (m *DocumentState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContentStartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentStartIndex))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ReplacedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedIndex))
 		i--
@@ -3415,6 +3423,9 @@ func (m *DocumentState) SizeVT() (n int) {
 	}
 	if m.ReplacedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplacedIndex))
+	}
+	if m.ContentStartIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContentStartIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7283,6 +7294,25 @@ func (m *DocumentState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplacedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentStartIndex", wireType)
+			}
+			m.ContentStartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContentStartIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -35,8 +35,14 @@ func (r *Request) CreatesDocument() bool {
 	if edits := r.GetAppend(); edits != nil {
 		return !edits.RequiresDocument
 	}
-	return r.GetCreate() != nil || r.GetRestore() != nil || r.GetRead().GetCreate()
+	return r.GetCreate() != nil || r.GetRestore() != nil && !r.GetRestore().IsQuery || r.GetRead().GetCreate()
 }
+
+// IsLastPart reports whether r, which may be nil, finishes its restore.
+func (r *Restore) IsLastPart() bool { return r != nil && r.PartIndex+1 == r.PartCount }
+
+// IsUnfinishedCopy reports whether r, which may be nil, is a part before the last of a copy that can be replaced.
+func (r *Restore) IsUnfinishedCopy() bool { return r.GetSource() != nil && !r.IsLastPart() }
 
 // ListEntries yields the page's snapshot, as an edit without a client, and then its edits.
 func (p *Page) ListEntries() iter.Seq[*Edit] {
@@ -55,8 +61,14 @@ func (p *Page) ListEntries() iter.Seq[*Edit] {
 // CopyHeader returns a page of the same document state that holds only edits.
 func (p *Page) CopyHeader(edits []*Edit) *Page {
 	return &Page{
-		Seq: p.Seq, Epoch: p.Epoch, Owner: p.Owner, HistoryId: p.HistoryId, InvalidSeq: p.InvalidSeq, Generation: p.Generation, Flags: p.Flags, Edits: edits,
+		Seq: p.Seq, Epoch: p.Epoch, Owner: p.Owner, HistoryId: p.HistoryId, InvalidSeq: p.InvalidSeq, Generation: p.Generation, Flags: p.Flags,
+		Residency: p.Residency, Edits: edits,
 	}
+}
+
+// CopyWithData returns the edit with other data.
+func (e *Edit) CopyWithData(data []byte) *Edit {
+	return &Edit{Seq: e.Seq, ClientId: e.ClientId, ClientSeq: e.ClientSeq, Subject: e.Subject, TimeMs: e.TimeMs, Data: data}
 }
 
 // CopyWithPairs returns a shallow copy of the chunk that has pairs.

@@ -3627,7 +3627,15 @@ type Restore struct {
 	// Random for each run of the command, so that the owner recognizes a retry. 0 matches no run.
 	RunId uint64 `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// A client copies a document, which must not replace a lost one. It needs cluster version 5.
-	IsCopy        bool `protobuf:"varint,340,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	IsCopy bool `protobuf:"varint,340,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// The fields below are for a copy, and need cluster version 6.
+	Source *CopySource `protobuf:"bytes,600,opt,name=source,proto3" json:"source,omitempty"`
+	// This first part replaces an unfinished copy, or a finished one without content, if this run wrote its latest part.
+	ReplacedRunId *uint64 `protobuf:"fixed64,601,opt,name=replaced_run_id,json=replacedRunId,proto3,oneof" json:"replaced_run_id,omitempty"`
+	// Set by the owner: clients may have seen the earlier generations, so the content must wait for this one.
+	MinGeneration uint64 `protobuf:"varint,602,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	// The request only asks for Response.restore_status. It writes and creates nothing.
+	IsQuery       bool `protobuf:"varint,603,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3704,6 +3712,158 @@ func (x *Restore) GetIsCopy() bool {
 	return false
 }
 
+func (x *Restore) GetSource() *CopySource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Restore) GetReplacedRunId() uint64 {
+	if x != nil && x.ReplacedRunId != nil {
+		return *x.ReplacedRunId
+	}
+	return 0
+}
+
+func (x *Restore) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
+}
+
+func (x *Restore) GetIsQuery() bool {
+	if x != nil {
+		return x.IsQuery
+	}
+	return false
+}
+
+// CopySource identifies the content of a copy, which a snapshot of the source does not change. It is empty if the copy was aborted.
+type CopySource struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	DocumentIdHash uint64                 `protobuf:"fixed64,1,opt,name=document_id_hash,json=documentIdHash,proto3" json:"document_id_hash,omitempty"`
+	HistoryId      uint64                 `protobuf:"varint,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Seq            uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CopySource) Reset() {
+	*x = CopySource{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopySource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopySource) ProtoMessage() {}
+
+func (x *CopySource) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopySource.ProtoReflect.Descriptor instead.
+func (*CopySource) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *CopySource) GetDocumentIdHash() uint64 {
+	if x != nil {
+		return x.DocumentIdHash
+	}
+	return 0
+}
+
+func (x *CopySource) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *CopySource) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+// RestoreStatus describes the target of a copy.
+type RestoreStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without its content. It is absent if no restore or copy has written the document.
+	LastPart *Restore `protobuf:"bytes,1,opt,name=last_part,json=lastPart,proto3" json:"last_part,omitempty"`
+	Seq      uint64   `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The document has an unfinished copy that was aborted, or that has stopped writing.
+	IsAbandoned   bool `protobuf:"varint,3,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreStatus) Reset() {
+	*x = RestoreStatus{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStatus) ProtoMessage() {}
+
+func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
+func (*RestoreStatus) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *RestoreStatus) GetLastPart() *Restore {
+	if x != nil {
+		return x.LastPart
+	}
+	return nil
+}
+
+func (x *RestoreStatus) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *RestoreStatus) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
+}
+
 // Response answers a Request.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3757,6 +3917,8 @@ type Response struct {
 	NextBackup *Backup `protobuf:"bytes,65,opt,name=next_backup,json=nextBackup,proto3" json:"next_backup,omitempty"`
 	// For Restore: the part was written already, and another run wrote the document's latest part.
 	IsPartRepeated bool `protobuf:"varint,59,opt,name=is_part_repeated,json=isPartRepeated,proto3" json:"is_part_repeated,omitempty"`
+	// For a Restore with source or is_query, also if it is refused with ERROR_CODE_EXPECTED_SEQ_MISMATCH.
+	RestoreStatus *RestoreStatus `protobuf:"bytes,610,opt,name=restore_status,json=restoreStatus,proto3" json:"restore_status,omitempty"`
 	// For Append with parking: the update is parked, and has no ack.
 	IsParked bool `protobuf:"varint,70,opt,name=is_parked,json=isParked,proto3" json:"is_parked,omitempty"`
 	// For Backup, with the last windows.
@@ -3793,7 +3955,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3967,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3980,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Response) GetError() *Error {
@@ -4003,6 +4165,13 @@ func (x *Response) GetIsPartRepeated() bool {
 	return false
 }
 
+func (x *Response) GetRestoreStatus() *RestoreStatus {
+	if x != nil {
+		return x.RestoreStatus
+	}
+	return nil
+}
+
 func (x *Response) GetIsParked() bool {
 	if x != nil {
 		return x.IsParked
@@ -4128,7 +4297,7 @@ type ReadRange struct {
 
 func (x *ReadRange) Reset() {
 	*x = ReadRange{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4309,7 @@ func (x *ReadRange) String() string {
 func (*ReadRange) ProtoMessage() {}
 
 func (x *ReadRange) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4322,7 @@ func (x *ReadRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRange.ProtoReflect.Descriptor instead.
 func (*ReadRange) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReadRange) GetSnapshotIndex() uint64 {
@@ -4190,7 +4359,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4371,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4384,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Timing) GetRoute() []string {
@@ -4248,7 +4417,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4429,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4442,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -4334,7 +4503,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4346,7 +4515,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4359,7 +4528,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -4415,7 +4584,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4427,7 +4596,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4440,7 +4609,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -4489,7 +4658,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4670,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4683,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -4627,7 +4796,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4808,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4821,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{46}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -4726,7 +4895,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4738,7 +4907,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4920,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{47}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -4856,7 +5025,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4868,7 +5037,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4881,7 +5050,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{48}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -4960,7 +5129,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[49]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4972,7 +5141,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[49]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4985,7 +5154,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{49}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -5041,7 +5210,7 @@ type VerifiedShardCommand_Update struct {
 
 func (x *VerifiedShardCommand_Update) Reset() {
 	*x = VerifiedShardCommand_Update{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[50]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5222,7 @@ func (x *VerifiedShardCommand_Update) String() string {
 func (*VerifiedShardCommand_Update) ProtoMessage() {}
 
 func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[50]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5381,7 +5550,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\vexpired_seq\x18\x15 \x01(\x04R\n" +
 	"expiredSeq\x12.\n" +
 	"\x13expired_request_seq\x18\x16 \x01(\x04R\x11expiredRequestSeq\x12C\n" +
-	"\x0eparked_updates\x18\x17 \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\"\xc9\x01\n" +
+	"\x0eparked_updates\x18\x17 \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\"\x84\x03\n" +
 	"\aRestore\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x1d\n" +
@@ -5391,7 +5560,22 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x120\n" +
 	"\x04part\x18\x04 \x01(\v2\x1c.bivane.wire.v1.DocumentPartR\x04part\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12\x18\n" +
-	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\"\x89\x0e\n" +
+	"\ais_copy\x18\xd4\x02 \x01(\bR\x06isCopy\x123\n" +
+	"\x06source\x18\xd8\x04 \x01(\v2\x1a.bivane.wire.v1.CopySourceR\x06source\x12,\n" +
+	"\x0freplaced_run_id\x18\xd9\x04 \x01(\x06H\x00R\rreplacedRunId\x88\x01\x01\x12&\n" +
+	"\x0emin_generation\x18\xda\x04 \x01(\x04R\rminGeneration\x12\x1a\n" +
+	"\bis_query\x18\xdb\x04 \x01(\bR\aisQueryB\x12\n" +
+	"\x10_replaced_run_id\"g\n" +
+	"\n" +
+	"CopySource\x12(\n" +
+	"\x10document_id_hash\x18\x01 \x01(\x06R\x0edocumentIdHash\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\x04R\thistoryId\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"z\n" +
+	"\rRestoreStatus\x124\n" +
+	"\tlast_part\x18\x01 \x01(\v2\x17.bivane.wire.v1.RestoreR\blastPart\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12!\n" +
+	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\xd0\x0e\n" +
 	"\bResponse\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.bivane.wire.v1.ErrorR\x05error\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.bivane.wire.v1.RecordR\x06record\x12#\n" +
@@ -5429,7 +5613,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x13expired_request_seq\x18: \x01(\x04R\x11expiredRequestSeq\x127\n" +
 	"\vnext_backup\x18A \x01(\v2\x16.bivane.wire.v1.BackupR\n" +
 	"nextBackup\x12(\n" +
-	"\x10is_part_repeated\x18; \x01(\bR\x0eisPartRepeated\x12\x1b\n" +
+	"\x10is_part_repeated\x18; \x01(\bR\x0eisPartRepeated\x12E\n" +
+	"\x0erestore_status\x18\xe2\x04 \x01(\v2\x1d.bivane.wire.v1.RestoreStatusR\rrestoreStatus\x12\x1b\n" +
 	"\tis_parked\x18F \x01(\bR\bisParked\x12C\n" +
 	"\x0eparked_updates\x18G \x03(\v2\x1c.bivane.wire.v1.ParkedUpdateR\rparkedUpdates\x12?\n" +
 	"\fsummary_page\x18\xfc\x02 \x01(\v2\x1b.bivane.wire.v1.SummaryPageR\vsummaryPage\x12-\n" +
@@ -5599,7 +5784,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(AttemptCommand)(0),                 // 0: bivane.wire.v1.AttemptCommand
 	(DocumentFlag)(0),                   // 1: bivane.wire.v1.DocumentFlag
@@ -5644,27 +5829,29 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*ClientHistory)(nil),               // 40: bivane.wire.v1.ClientHistory
 	(*DocumentPart)(nil),                // 41: bivane.wire.v1.DocumentPart
 	(*Restore)(nil),                     // 42: bivane.wire.v1.Restore
-	(*Response)(nil),                    // 43: bivane.wire.v1.Response
-	(*ReadRange)(nil),                   // 44: bivane.wire.v1.ReadRange
-	(*Timing)(nil),                      // 45: bivane.wire.v1.Timing
-	(*Ack)(nil),                         // 46: bivane.wire.v1.Ack
-	(*Edit)(nil),                        // 47: bivane.wire.v1.Edit
-	(*Ancestor)(nil),                    // 48: bivane.wire.v1.Ancestor
-	(*Page)(nil),                        // 49: bivane.wire.v1.Page
-	(*Location)(nil),                    // 50: bivane.wire.v1.Location
-	(*Error)(nil),                       // 51: bivane.wire.v1.Error
-	(*Interest)(nil),                    // 52: bivane.wire.v1.Interest
-	(*Delivery)(nil),                    // 53: bivane.wire.v1.Delivery
-	(*VerifiedShardCommand_Update)(nil), // 54: bivane.wire.v1.VerifiedShardCommand.Update
-	(*PublishSummaries)(nil),            // 55: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),                   // 56: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),               // 57: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),                 // 58: bivane.wire.v1.ReadChanges
-	(*Node)(nil),                        // 59: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),                 // 60: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),                      // 61: bivane.wire.v1.Record
-	(*Summary)(nil),                     // 62: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),                 // 63: bivane.wire.v1.SummaryPage
+	(*CopySource)(nil),                  // 43: bivane.wire.v1.CopySource
+	(*RestoreStatus)(nil),               // 44: bivane.wire.v1.RestoreStatus
+	(*Response)(nil),                    // 45: bivane.wire.v1.Response
+	(*ReadRange)(nil),                   // 46: bivane.wire.v1.ReadRange
+	(*Timing)(nil),                      // 47: bivane.wire.v1.Timing
+	(*Ack)(nil),                         // 48: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 49: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 50: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 51: bivane.wire.v1.Page
+	(*Location)(nil),                    // 52: bivane.wire.v1.Location
+	(*Error)(nil),                       // 53: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 54: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 55: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 56: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 57: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 58: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 59: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 60: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 61: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 62: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 63: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 64: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 65: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.residency:type_name -> bivane.wire.v1.Residency
@@ -5681,12 +5868,12 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	37, // 11: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
 	42, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
 	29, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	55, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	56, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	57, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	58, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	57, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	58, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	59, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	60, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
 	16, // 18: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
-	44, // 19: bivane.wire.v1.Request.read_range:type_name -> bivane.wire.v1.ReadRange
+	46, // 19: bivane.wire.v1.Request.read_range:type_name -> bivane.wire.v1.ReadRange
 	6,  // 20: bivane.wire.v1.Request.revoke:type_name -> bivane.wire.v1.Revoke
 	4,  // 21: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
 	14, // 22: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
@@ -5695,60 +5882,63 @@ var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	9,  // 25: bivane.wire.v1.Append.attempt:type_name -> bivane.wire.v1.RequestAttempt
 	0,  // 26: bivane.wire.v1.RequestAttempt.command:type_name -> bivane.wire.v1.AttemptCommand
 	23, // 27: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	52, // 28: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	54, // 28: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
 	19, // 29: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
 	39, // 30: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	48, // 31: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
-	49, // 32: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	50, // 31: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
+	51, // 32: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
 	20, // 33: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	51, // 34: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	53, // 34: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
 	24, // 35: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
 	23, // 36: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	59, // 37: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	60, // 38: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	60, // 39: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	60, // 40: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	61, // 41: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	62, // 42: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	61, // 37: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	62, // 38: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	62, // 39: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	62, // 40: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	63, // 41: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	64, // 42: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
 	32, // 43: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
 	31, // 44: bivane.wire.v1.ShardCommand.deletion_mark:type_name -> bivane.wire.v1.DeletionMark
-	54, // 45: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	56, // 45: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
 	36, // 46: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	60, // 47: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	62, // 47: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
 	40, // 48: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
 	22, // 49: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	47, // 50: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	49, // 50: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
 	12, // 51: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
 	41, // 52: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	51, // 53: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	61, // 54: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	46, // 55: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	49, // 56: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	50, // 57: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	61, // 58: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	20, // 59: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	38, // 60: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	40, // 61: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	39, // 62: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	12, // 63: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	63, // 64: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
-	17, // 65: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
-	18, // 66: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
-	45, // 67: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
-	10, // 68: bivane.wire.v1.Response.attempt_result:type_name -> bivane.wire.v1.AttemptResult
-	22, // 69: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	47, // 70: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	61, // 71: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	2,  // 72: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	3,  // 73: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	3,  // 74: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	49, // 75: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	51, // 76: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	43, // 53: bivane.wire.v1.Restore.source:type_name -> bivane.wire.v1.CopySource
+	42, // 54: bivane.wire.v1.RestoreStatus.last_part:type_name -> bivane.wire.v1.Restore
+	53, // 55: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	63, // 56: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	48, // 57: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	51, // 58: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	52, // 59: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	63, // 60: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	20, // 61: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	38, // 62: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	40, // 63: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	39, // 64: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	44, // 65: bivane.wire.v1.Response.restore_status:type_name -> bivane.wire.v1.RestoreStatus
+	12, // 66: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	65, // 67: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	17, // 68: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
+	18, // 69: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
+	47, // 70: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
+	10, // 71: bivane.wire.v1.Response.attempt_result:type_name -> bivane.wire.v1.AttemptResult
+	22, // 72: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	49, // 73: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	63, // 74: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	2,  // 75: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	3,  // 76: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	3,  // 77: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	51, // 78: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	53, // 79: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -5787,15 +5977,16 @@ func file_bivane_wire_v1_request_proto_init() {
 	file_bivane_wire_v1_request_proto_msgTypes[13].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[35].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[36].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[45].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[48].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[38].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[47].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

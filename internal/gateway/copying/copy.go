@@ -4,6 +4,7 @@
 package copying
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/problem"
@@ -36,6 +38,8 @@ type Request struct {
 	AtSeq *uint64
 	// Residency, which may be nil, is that of the client. The copy of a document with a label has that label.
 	Residency *wire.Residency
+	// The grants decide on the subdocuments. The caller authorizes SourceID and TargetID.
+	SourceGrant, TargetGrant *auth.Grant
 }
 
 // GetSourcePermission returns what the copy needs on its source. It needs auth.Write on its target.
@@ -46,59 +50,93 @@ func (r Request) GetSourcePermission() auth.Permission {
 	return auth.Read
 }
 
-type copier struct {
-	Request
-	service service.Service
-	gate    *capacity.Gate
-	// content has no client windows. Those of the copy start with its edits.
-	content       wire.DocumentPart
-	seq           uint64
-	reservedBytes int
+// Copier has the dependencies of a copy.
+type Copier struct {
+	Service service.Service
+	Gate    *capacity.Gate
+	// ClusterVersion is closed if it is nil.
+	ClusterVersion *version.Gate
 }
 
-// CopyDocument blocks until the target has the content. It is not new if an earlier request has made the same copy.
+// operation copies one document, without its subdocuments.
+type operation struct {
+	Copier
+	Request
+	// isSubdocument accepts a target with an earlier state of the source, which an interrupted copy of the root has left.
+	isSubdocument bool
+	runID         uint64
+	// content has no client windows. Those of the copy start with its edits.
+	content        wire.DocumentPart
+	historyID, seq uint64
+	reservedBytes  int
+}
+
+var errAlreadyExists = protocol.NewError(protocol.CodeAlreadyExists, "the document exists with other content, or with an unfinished restore of other content")
+
+// CopyDocument blocks until the target and its subdocuments have the content. It is not new if an earlier request has made the same copy.
 // The end of ctx stops a copy that has not begun to write.
-func CopyDocument(ctx context.Context, fabric service.Service, gate *capacity.Gate, request Request) (isNew bool, failure *protocol.Error) {
+func (copier Copier) CopyDocument(ctx context.Context, request Request) (isNew bool, failure *protocol.Error) {
 	if request.SourceID == request.TargetID {
 		return false, protocol.NewError(protocol.CodeInvalidRequest, "copy_from is the ID of the new document")
 	}
-	c := &copier{Request: request, service: fabric, gate: gate}
-	defer func() { gate.ReleaseOutput(c.reservedBytes) }()
+	c := copier.newOperation(request)
+	defer c.releaseContent()
 	if failure := c.readSource(ctx); ctx.Err() != nil {
 		return false, step.ErrCancelled
 	} else if failure != nil {
-		failure.Message = "copy_from: " + failure.Message
+		return false, c.resolveSourceFailure(failure)
+	}
+	if failure := c.copySubdocuments(ctx, request.Residency); failure != nil {
 		return false, failure
 	}
-	isNew, failure = c.writeTarget()
-	if failure == nil && !isNew {
-		failure = c.checkUnchanged()
-	}
-	if failure.GetCode() == protocol.CodeExpectedSeqMismatch {
-		failure = protocol.NewError(protocol.CodeAlreadyExists, "the document exists with other content, or with an unfinished copy of other content")
-	}
-	return isNew, failure
+	return c.writeTarget(ctx)
 }
 
-func (c *copier) submitRequest(documentID string, request *wire.Request) (*wire.Response, *protocol.Error) {
-	// A copy outlasts its client, because an interrupted one leaves a document that serves nobody.
-	return step.Submit(context.Background(), c.service, documentID, request)
+func (copier Copier) newOperation(request Request) *operation {
+	return &operation{Copier: copier, Request: request, runID: newRunID()}
 }
 
-func (c *copier) readSource(ctx context.Context) *protocol.Error {
-	var historyID, endSeq uint64
-	for isFirst := true; isFirst || c.seq < endSeq; isFirst = false {
-		request := &wire.Request{HistoryId: historyID, Operation: &wire.Request_Read{Read: &wire.Read{After: c.seq}}}
-		if c.AtSeq != nil {
-			request.Operation = &wire.Request_HistoryRead{HistoryRead: &wire.HistoryRead{AtSeq: c.AtSeq, After: c.seq}}
+func newRunID() uint64 { return max(rand.Uint64(), 1) }
+
+func (c *operation) releaseContent() { c.Gate.ReleaseOutput(c.reservedBytes) }
+
+// submitUntil repeats the request of buildRequest after a retryable error until deadline.
+// A copy outlasts its client, because an interrupted one leaves a document that serves nobody for a while.
+func (c *operation) submitUntil(deadline time.Time, documentID string, buildRequest func() *wire.Request) (*wire.Response, *protocol.Error) {
+	for {
+		response, failure := step.Submit(context.Background(), c.Service, documentID, buildRequest())
+		if !failure.GetRetryable() || time.Now().After(deadline) {
+			return response, failure
 		}
-		response, failure := step.Submit(ctx, c.service, c.SourceID, request)
+		time.Sleep(retryDelay)
+	}
+}
+
+func (c *operation) submitPart(deadline time.Time, part *wire.Restore) (*wire.Response, *protocol.Error) {
+	part.RunId, part.IsCopy = c.runID, true
+	return c.submitUntil(deadline, c.TargetID, func() *wire.Request {
+		return &wire.Request{Residency: c.Residency, Operation: &wire.Request_Restore{Restore: part}}
+	})
+}
+
+func (c *operation) buildSourceRead(limit *uint32) *wire.Request {
+	request := &wire.Request{HistoryId: c.historyID, Operation: &wire.Request_Read{Read: &wire.Read{After: c.seq, Limit: limit}}}
+	if c.AtSeq != nil {
+		request.Operation = &wire.Request_HistoryRead{HistoryRead: &wire.HistoryRead{AtSeq: c.AtSeq, After: c.seq, Limit: limit}}
+	}
+	return request
+}
+
+func (c *operation) readSource(ctx context.Context) *protocol.Error {
+	var endSeq uint64
+	for isFirst := true; isFirst || c.seq < endSeq; isFirst = false {
+		response, failure := step.Submit(ctx, c.Service, c.SourceID, c.buildSourceRead(nil))
 		if failure != nil {
 			return failure
 		}
 		page := response.Page
 		if isFirst {
-			historyID, endSeq = page.HistoryId, page.Seq
+			c.historyID, endSeq = page.HistoryId, page.Seq
 			if failure := c.inheritResidency(page.Residency); failure != nil {
 				return failure
 			}
@@ -109,14 +147,14 @@ func (c *copier) readSource(ctx context.Context) *protocol.Error {
 		}
 		c.content.Edits, c.content.Flags, c.seq = append(c.content.Edits, page.Edits...), page.Flags, c.seq+uint64(len(page.Edits))
 		sizeBytes := page.SizeVT() + editOverheadBytes*len(page.Edits)
-		if c.reservedBytes += sizeBytes; !c.gate.ReserveOutput(sizeBytes) {
+		if c.reservedBytes += sizeBytes; !c.Gate.ReserveOutput(sizeBytes) {
 			return capacity.ErrNoMemory.CloneVT()
 		}
 	}
 	return nil
 }
 
-func (c *copier) inheritResidency(label string) *protocol.Error {
+func (c *operation) inheritResidency(label string) *protocol.Error {
 	if label == "" {
 		return nil
 	}
@@ -126,7 +164,7 @@ func (c *copier) inheritResidency(label string) *protocol.Error {
 }
 
 // listParts depends on the content alone, and so does its result restoreID. A repeated request can thus finish an interrupted one.
-func (c *copier) listParts() (parts []*wire.DocumentPart, restoreID uint64) {
+func (c *operation) listParts() (parts []*wire.DocumentPart, restoreID uint64) {
 	digest, snapshot := xxhash.New(), c.content.Snapshot
 	_, _ = digest.Write(disk.Encode(&wire.Snapshot{Seq: snapshot.GetSeq()})) // A hash does not fail.
 	_, _ = digest.Write(snapshot.GetData())
@@ -144,28 +182,55 @@ func (c *copier) listParts() (parts []*wire.DocumentPart, restoreID uint64) {
 	return parts, digest.Sum64()
 }
 
-func (c *copier) writeTarget() (isNew bool, failure *protocol.Error) {
+func (c *operation) writeTarget(ctx context.Context) (isNew bool, failure *protocol.Error) {
+	if ctx.Err() != nil {
+		return false, step.ErrCancelled
+	}
 	parts, restoreID := c.listParts()
-	runID := max(rand.Uint64(), 1)
-	for index, deadline := 0, time.Now(); index < len(parts); {
-		restore := &wire.Restore{RestoreId: restoreID, RunId: runID, PartIndex: uint32(index), PartCount: uint32(len(parts)), Part: parts[index], IsCopy: true}
-		switch response, failure := c.submitRequest(c.TargetID, &wire.Request{Residency: c.Residency, Operation: &wire.Request_Restore{Restore: restore}}); {
-		case failure == nil:
-			index, deadline, isNew = index+1, time.Now().Add(partTimeout), !response.IsPartRepeated
-		case failure.Retryable && time.Now().Before(deadline):
-			time.Sleep(retryDelay)
-		default:
+	if c.canReserve() {
+		return c.reserveAndWrite(parts, restoreID)
+	}
+	isNew, failure = c.writeParts(time.Now(), parts, &wire.Restore{RestoreId: restoreID})
+	if failure == nil && !isNew {
+		failure = c.checkUnchanged()
+	}
+	if failure.GetCode() == protocol.CodeExpectedSeqMismatch {
+		failure = errAlreadyExists.CloneVT()
+	}
+	return isNew, failure
+}
+
+// writeParts gives each part the fields of template, and repeats the first until deadline.
+func (c *operation) writeParts(deadline time.Time, parts []*wire.DocumentPart, template *wire.Restore) (isNew bool, failure *protocol.Error) {
+	for index, part := range parts {
+		restore := template.CloneVT()
+		restore.PartIndex, restore.PartCount, restore.Part = uint32(index), uint32(len(parts)), part
+		response, failure := c.submitPart(deadline, restore)
+		if failure != nil {
 			return false, failure
 		}
+		deadline, isNew = time.Now().Add(partTimeout), !response.IsPartRepeated
 	}
 	return isNew, nil
 }
 
+// readTargetSeq returns the last seq of a target that serves clients.
+func (c *operation) readTargetSeq() (uint64, *protocol.Error) {
+	response, failure := c.submitUntil(time.Now(), c.TargetID, func() *wire.Request {
+		return &wire.Request{Residency: c.Residency, Operation: &wire.Request_Read{Read: &wire.Read{Limit: new(uint32(0))}}}
+	})
+	return response.GetPage().GetSeq(), failure
+}
+
 // checkUnchanged refuses an earlier copy that has been edited since.
-func (c *copier) checkUnchanged() *protocol.Error {
-	response, failure := c.submitRequest(c.TargetID, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{Limit: new(uint32(0))}}})
-	if failure == nil && response.Page.Seq != c.seq {
-		return protocol.NewError(protocol.CodeAlreadyExists, "the document was copied earlier up to seq %d, and now has seq %d", c.seq, response.Page.Seq)
+func (c *operation) checkUnchanged() *protocol.Error {
+	targetSeq, failure := c.readTargetSeq()
+	return cmp.Or(failure, checkTargetSeq(c.seq, targetSeq))
+}
+
+func checkTargetSeq(copiedSeq, targetSeq uint64) *protocol.Error {
+	if targetSeq != copiedSeq {
+		return protocol.NewError(protocol.CodeAlreadyExists, "the document was copied earlier up to seq %d, and now has seq %d", copiedSeq, targetSeq)
 	}
-	return failure
+	return nil
 }

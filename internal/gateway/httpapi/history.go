@@ -97,10 +97,14 @@ func (c *call) createOrCopy() *protocol.Error {
 	if failure := cmp.Or(c.query.failure, protocol.ValidateDocumentID(sourceID), c.authorizeMore(sourceID, request.GetSourcePermission())); failure != nil {
 		return failure
 	}
+	copier := copying.Copier{
+		Service: service.TenantService{Service: c.config.Service, Tenant: c.target.Tenant}, Gate: c.config.Gate, ClusterVersion: c.config.Downloads.ClusterVersion,
+	}
+	request.SourceGrant, request.TargetGrant = c.grant, c.grant
 	return c.serveJob(jobSpec{run: func(ctx context.Context) jobResult {
 		ctx, stopWatch := c.config.Verifier.BindContext(ctx, c.grant, auth.Scope{ID: sourceID})
 		defer stopWatch()
-		isNew, failure := copying.CopyDocument(ctx, service.TenantService{Service: c.config.Service, Tenant: c.target.Tenant}, c.config.Gate, request)
+		isNew, failure := copier.CopyDocument(ctx, request)
 		if failure != nil {
 			return jobResult{failure: failure}
 		}

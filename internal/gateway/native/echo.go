@@ -51,7 +51,7 @@ func (h *echoHold) omitEchoData(page *wire.Page, clientID string) *wire.Page {
 				result = page.CopyHeader(slices.Clone(page.Edits))
 				result.Snapshot = page.Snapshot
 			}
-			result.Edits[index] = &wire.Edit{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Subject: edit.Subject, TimeMs: edit.TimeMs}
+			result.Edits[index] = edit.CopyWithData(nil)
 		}
 	}
 	return result

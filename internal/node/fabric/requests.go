@@ -42,6 +42,9 @@ func (w wiring) serveMachine(replica *replication.Replica, from *link.Peer, requ
 			replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{Error: conflict} })
 			return
 		}
+		if machine.InterceptDuringCopy(request, reply) {
+			return
+		}
 		if failure := w.archive.Uploader.CheckChange(replica); failure != nil && (request.GetAppend() != nil || request.GetSnapshot() != nil) {
 			reply(&wire.Response{Error: failure})
 			return

@@ -3,6 +3,7 @@ package fabric
 import (
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -10,6 +11,12 @@ import (
 // has created, it first starts the next generation, and has the router repeat the request.
 func (w wiring) restorePart(replica *replication.Replica, split *document.Split, request *wire.Restore, reply func(*wire.Response)) {
 	switch configuration := replica.Configuration(); {
+	case request.IsQuery:
+		split.ConfirmRestoreStatus(reply)
+	case (request.Source != nil || request.ReplacedRunId != nil) && !w.env.ClusterVersion.IsAtLeast(version.Cluster6):
+		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has not learned of cluster version 6 yet", w.env.Self.Name))
+	case split.NeedsNextGeneration():
+		w.startRestoredHistory(replica, split, reply)
 	case !split.IsFirstPart(request):
 		split.Restore(request, reply)
 	case !configuration.CreatedByRestore:

@@ -58,11 +58,6 @@ func (s *segment) getData(position Position) []byte {
 	}
 }
 
-// copyEdit returns edit with other data.
-func copyEdit(edit *wire.Edit, data []byte) *wire.Edit {
-	return &wire.Edit{Seq: edit.Seq, ClientId: edit.ClientId, ClientSeq: edit.ClientSeq, Subject: edit.Subject, TimeMs: edit.TimeMs, Data: data}
-}
-
 // storeContent adds the content of page to the cache. It fails if the node has no memory for it.
 func (d *document) storeContent(page *wire.Page, fragment *wire.Fragment) *wire.Error {
 	if fragment != nil {
@@ -113,7 +108,7 @@ func (s *segment) setData(data []byte) {
 	if s.snapshot != nil {
 		s.snapshot = &wire.Snapshot{Seq: s.start.Seq, Data: data}
 	} else {
-		s.edits = []*wire.Edit{copyEdit(s.edits[0], data)}
+		s.edits = []*wire.Edit{s.edits[0].CopyWithData(data)}
 	}
 }
 

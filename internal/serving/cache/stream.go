@@ -235,7 +235,7 @@ func (d *document) readChunk(needed span, maxBytes int) (*wire.Page, *wire.Fragm
 			if piece := data[needed.Offset:min(len(data), needed.Offset+maxBytes)]; s.snapshot != nil {
 				page.Snapshot = &wire.Snapshot{Seq: needed.Seq, Data: piece}
 			} else {
-				page.Edits = []*wire.Edit{copyEdit(edits[0], piece)}
+				page.Edits = []*wire.Edit{edits[0].CopyWithData(piece)}
 			}
 			return page, &wire.Fragment{Offset: uint64(needed.Offset), TotalBytes: uint64(len(data) + s.missingBytes)}
 		}

@@ -1,0 +1,121 @@
+package copying
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/step"
+	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/security/auth"
+)
+
+// maxConcurrentSubdocuments bounds the subdocuments of one copy that are in memory together.
+const maxConcurrentSubdocuments = 16
+
+// copySubdocuments copies the present content of the Yjs subdocuments, at any depth. It precedes the root, so that
+// no client finds one missing. requested is the client's residency, and may be nil.
+func (c *operation) copySubdocuments(ctx context.Context, requested *wire.Residency) *protocol.Error {
+	guids, failure := c.listSubdocuments(ctx)
+	if len(guids) == 0 {
+		return failure
+	}
+	// A target with content is a repetition or a conflict. One that is unavailable may have an unfinished copy.
+	switch targetSeq, failure := c.readTargetSeq(); {
+	case targetSeq > 0:
+		return nil
+	case failure != nil && !failure.Retryable && failure.Code != protocol.CodeNotFound:
+		return failure
+	}
+	isListed := map[string]bool{}
+	for len(guids) > 0 {
+		guids = slices.DeleteFunc(guids, func(guid string) bool {
+			wasListed := isListed[guid]
+			isListed[guid] = true
+			return wasListed
+		})
+		nestedGUIDs := make([][]string, len(guids))
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentSubdocuments)
+		for index, guid := range guids {
+			group.Go(func() error {
+				nested, failure := c.copySubdocument(groupContext, guid, requested)
+				if nestedGUIDs[index] = nested; failure == nil {
+					return nil
+				}
+				failure = failure.CloneVT()
+				failure.Message = fmt.Sprintf("subdocument %.64q: %s", guid, failure.Message)
+				return failure
+			})
+		}
+		if failure, hasFailed := errors.AsType[*protocol.Error](group.Wait()); hasFailed {
+			return failure
+		}
+		guids = slices.Concat(nestedGUIDs...)
+	}
+	return nil
+}
+
+// copySubdocument returns the GUIDs of the subdocuments that it contains. It skips one that is not stored.
+func (c *operation) copySubdocument(ctx context.Context, guid string, requested *wire.Residency) ([]string, *protocol.Error) {
+	child := c.newOperation(Request{SourceID: c.SourceID + "/" + guid, TargetID: c.TargetID + "/" + guid, Residency: requested})
+	child.isSubdocument = true
+	defer child.releaseContent()
+	if protocol.ValidateDocumentID(child.SourceID) != nil {
+		return nil, nil
+	}
+	var failure, denial *protocol.Error
+	if c.SourceGrant.Allows(child.SourceID, auth.Read) && c.TargetGrant.Allows(child.TargetID, auth.Write) {
+		failure = child.readSource(ctx)
+	} else {
+		denial = protocol.NewError(protocol.CodePermissionDenied, "the copy needs %q on %q and %q on %q", auth.Read, child.SourceID, auth.Write, child.TargetID)
+		_, failure = step.Submit(ctx, c.Service, child.SourceID, child.buildSourceRead(new(uint32(0))))
+	}
+	if code := failure.GetCode(); code == protocol.CodeNotFound || code == protocol.CodeDeleted {
+		return nil, nil
+	}
+	if failure := cmp.Or(failure, denial, protocol.ValidateDocumentID(child.TargetID)); failure != nil {
+		return nil, failure
+	}
+	if child.Residency == requested {
+		child.Residency = c.Residency // The subdocument has no label of its own.
+	}
+	nested, failure := child.listSubdocuments(ctx)
+	if failure == nil {
+		_, failure = child.writeTarget(ctx)
+	}
+	return nested, failure
+}
+
+// listSubdocuments merges the content only if it has ever had a subdocument.
+func (c *operation) listSubdocuments(ctx context.Context) ([]string, *protocol.Error) {
+	page, worker := &wire.Page{Snapshot: c.content.Snapshot, Edits: c.content.Edits}, c.Gate.NewWorker(admission.Read)
+	hasSubdocument := false
+	for entry := range page.ListEntries() {
+		worker.Yield()
+		hasSubdocument = hasSubdocument || yjs.InsertsSubdocument(entry.Data, worker.Yield)
+	}
+	if !hasSubdocument {
+		return nil, nil
+	}
+	memory, merged := c.Gate.NewReservation(admission.Read), yjs.Document{Yield: worker.Yield}
+	defer memory.Release()
+	for entry := range page.ListEntries() {
+		worker.Yield()
+		if failure := memory.WaitToResize(ctx, memory.GetSizeBytes()+yjs.MeasureUpdate(entry.Data, worker.Yield).RetainedBytes); failure != nil {
+			return nil, failure
+		}
+		// Readers skip an invalid entry too.
+		if update, err := yjs.ParseUpdate(entry.Data); err == nil {
+			merged.Apply(update)
+		}
+	}
+	return merged.ListSubdocuments(), nil
+}

@@ -1,0 +1,285 @@
+package fabric_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/gateway/copying"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/serving/service"
+)
+
+const sourceID = "source"
+
+// copyRun is a copy into documentID, whose requests the test passes to the cluster one at a time.
+type copyRun struct {
+	service.Service
+	cluster  *cluster
+	requests chan copyStep
+	// next is nil once the copy has its result.
+	next    *copyStep
+	isNew   bool
+	failure *protocol.Error
+}
+
+type copyStep struct {
+	documentID string
+	request    *wire.Request
+	done       func(*wire.Response)
+}
+
+func (r *copyRun) Submit(documentID string, request *wire.Request, done func(*wire.Response)) {
+	request.AcceptsInterim = false
+	r.requests <- copyStep{documentID, request, done}
+}
+
+func (c *cluster) startCopy(request copying.Request) *copyRun {
+	run := &copyRun{cluster: c, requests: make(chan copyStep)}
+	request.SourceID, request.TargetID = cmp.Or(request.SourceID, sourceID), documentID
+	request.SourceGrant, _ = (*auth.Verifier)(nil).Authorize("", "", auth.Read)
+	request.TargetGrant = request.SourceGrant
+	copier := copying.Copier{Service: run, Gate: capacitytest.NewLoop().Gate, ClusterVersion: &c.Nodes()[0].Environment().ClusterVersion}
+	go func() {
+		run.isNew, run.failure = copier.CopyDocument(c.t.Context(), request)
+		close(run.requests)
+	}()
+	run.receiveStep()
+	return run
+}
+
+func (r *copyRun) receiveStep() {
+	r.next = nil
+	if step, isOpen := <-r.requests; isOpen {
+		r.next = &step
+	}
+}
+
+// runSteps passes on at most maxCount requests.
+func (r *copyRun) runSteps(maxCount int) *copyRun {
+	for ; maxCount > 0 && r.next != nil; maxCount-- {
+		r.next.done(r.cluster.submitTo(r.next.documentID, r.next.request).CloneVT())
+		r.receiveStep()
+	}
+	return r
+}
+
+// runUntilPart stops before the part of the content with partIndex.
+func (r *copyRun) runUntilPart(partIndex uint32) *copyRun {
+	for part := r.next.request.GetRestore(); part.GetPart() == nil || part.PartIndex < partIndex; part = r.next.request.GetRestore() {
+		r.runSteps(1)
+	}
+	return r
+}
+
+// finish returns the code of the error, or else "created" or "repeated".
+func (r *copyRun) finish() string {
+	if r.runSteps(1000); r.isNew {
+		return "created"
+	}
+	return cmp.Or(r.failure.GetCode(), "repeated")
+}
+
+func (c *cluster) copyDocument() string { return c.startCopy(copying.Request{}).finish() }
+
+func (c *cluster) submitTo(id string, request *wire.Request) *wire.Response {
+	response := c.Submit(c.getSiteNodes(0)[0], id, request)
+	require.NotNil(c.t, response)
+	return response
+}
+
+func (c *cluster) appendTo(id string, clientSeq uint64, edits ...string) {
+	c.t.Helper()
+	require.Nil(c.t, c.submitTo(id, &wire.Request{Operation: &wire.Request_Append{Append: newAppend(clientSeq, edits...)}}).Error)
+}
+
+func (c *cluster) writeSourceSnapshot(seq uint64, data string) {
+	c.t.Helper()
+	require.Nil(c.t, c.submitTo(sourceID, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: seq, Data: []byte(data)}}}).Error)
+}
+
+func (c *cluster) readDocument(id string) *wire.Response {
+	return c.submitTo(id, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}})
+}
+
+// interruptLargeCopy leaves a copy that has written a snapshot and an edit of "writer", and lacks its last part.
+func (c *cluster) interruptLargeCopy() *copyRun {
+	c.appendTo(sourceID, 1, "a")
+	for index := range uint64(2) {
+		c.appendTo(sourceID, 2+index, strings.Repeat("discarded", 150_000))
+	}
+	c.writeSourceSnapshot(1, "discarded snapshot")
+	return c.startCopy(copying.Request{}).runUntilPart(1)
+}
+
+// journal/bugs/refused-copy-creates-target.md
+func TestCopyHasNoEffectAfterItsRepetitionIsRefused(t *testing.T) {
+	// The steps are the read, the reservation, the check of the source, and the content.
+	for stepCount, expected := range []string{protocol.CodeDeleted, protocol.CodeDeleted, protocol.CodeDeleted, protocol.CodeDeleted, "repeated"} {
+		t.Run(fmt.Sprint(stepCount), func(t *testing.T) {
+			c := newCluster(t)
+			c.appendTo(sourceID, 1, "secret")
+			first := c.startCopy(copying.Request{}).runSteps(stepCount)
+			require.Nil(t, c.submitTo(sourceID, newDeleteRequest()).Error)
+			require.Equal(t, expected, c.copyDocument())
+			if first.finish(); expected == "repeated" {
+				require.Equal(t, []string{"secret"}, c.readEdits(6, 0))
+				return
+			}
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_NOT_FOUND, c.submitRead(6, 0).Error.GetCode())
+			c.appendEdits(6, 1, "new")
+			require.Equal(t, []string{"new"}, c.readEdits(0, 0))
+		})
+	}
+}
+
+func TestAbortedCopyExcludesAnAttemptThatSharesItsReservation(t *testing.T) {
+	c := newCluster(t)
+	c.appendTo(sourceID, 1, "secret")
+	first := c.startCopy(copying.Request{}).runSteps(2)
+	second := c.startCopy(copying.Request{}).runUntilPart(0)
+	require.Nil(t, c.submitTo(sourceID, newDeleteRequest()).Error)
+	require.Equal(t, protocol.CodeDeleted, first.finish())
+	require.Equal(t, protocol.CodeUnavailable, second.finish())
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_NOT_FOUND, c.submitRead(6, 0).Error.GetCode())
+}
+
+// journal/bugs/copy-inherits-client-windows.md
+func TestAppendToACopyIsNeverTakenForACopiedEdit(t *testing.T) {
+	for _, snapshotSeq := range []uint64{0, 2} {
+		t.Run(fmt.Sprint(snapshotSeq), func(t *testing.T) {
+			c := newCluster(t)
+			c.appendTo(sourceID, 1, "a", "a", "a")
+			c.writeSourceSnapshot(snapshotSeq, "aa")
+			require.Equal(t, "created", c.copyDocument())
+			for _, siteIndex := range []int{0, 5} {
+				c.moveDocument(siteIndex)
+				for clientSeq := range uint64(3) {
+					failure := c.submitAppend(0, newAppend(clientSeq+1, "a")).Error
+					require.Equal(t, wire.ErrorCode_ERROR_CODE_CLIENT_SEQ_REUSED, failure.GetCode())
+				}
+				require.EqualValues(t, 4, c.appendEdits(0, 4, "b")[0].FirstSeq)
+			}
+		})
+	}
+}
+
+// journal/bugs/interrupted-copy-blocks-target.md
+func TestRepeatedCopySucceedsAfterASnapshotOfItsSource(t *testing.T) {
+	c := newCluster(t)
+	c.appendTo(sourceID, 1, "a", "b", "c")
+	version := copying.Request{AtSeq: new(uint64(2))}
+	require.Equal(t, "created", c.startCopy(version).finish())
+	for _, snapshotSeq := range []uint64{1, 3} {
+		c.writeSourceSnapshot(snapshotSeq, "snapshot")
+		require.Equal(t, "repeated", c.startCopy(version).finish())
+	}
+	require.Equal(t, protocol.CodeAlreadyExists, c.copyDocument())
+	require.Equal(t, []string{"a", "b"}, c.readEdits(6, 0))
+}
+
+func TestRepetitionFinishesAnInterruptedCopyAtOnce(t *testing.T) {
+	c := newCluster(t)
+	first := c.interruptLargeCopy()
+	require.Equal(t, "created", c.copyDocument())
+	require.Equal(t, "repeated", first.finish())
+	require.EqualValues(t, 3, c.submitRead(6, 0).Page.Seq)
+}
+
+func TestAbandonedCopyIsReplacedByAnother(t *testing.T) {
+	c := newArchivingCluster(t, time.Hour)
+	first := c.interruptLargeCopy()
+	c.appendTo("other", 1, "x", "y", "z")
+	other := copying.Request{SourceID: "other"}
+	require.Equal(t, protocol.CodeUnavailable, c.startCopy(other).finish())
+	c.RunFor(10 * time.Second)
+	require.Equal(t, "created", c.startCopy(other).finish())
+	require.Equal(t, protocol.CodeUnavailable, first.finish())
+
+	c.appendEdits(0, 4, "new")
+	for _, siteIndex := range []int{0, 1, 5} {
+		c.moveDocument(siteIndex)
+		require.Equal(t, []string{"x", "y", "z", "new"}, c.readEdits(siteIndex, 0))
+		require.Equal(t, []string{"z", "new"}, c.readEdits(7, 2))
+	}
+	require.Zero(t, c.countLogsWith("discarded"))
+	c.writeSnapshot(4, "snapshot")
+	c.RunFor(2 * archiveInterval)
+	require.Equal(t, []string{"x", "y"}, c.readAtSeq(2))
+}
+
+func TestAbandonedCopyDoesNotBlockAWriter(t *testing.T) {
+	c := newCluster(t)
+	first := c.interruptLargeCopy()
+	create := func() *wire.Error {
+		return c.submitRequest(6, &wire.Request{Operation: &wire.Request_Create{Create: &wire.Create{}}}).Error
+	}
+	require.True(t, create().IsRetryable())
+	c.RunFor(10 * time.Second)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_NOT_FOUND, c.submitRead(6, 0).Error.GetCode())
+	require.EqualValues(t, 1, c.appendEdits(6, 1, "new")[0].FirstSeq)
+	require.Nil(t, create())
+	require.Equal(t, protocol.CodeUnavailable, first.finish())
+	c.moveDocument(5)
+	require.Equal(t, []string{"new"}, c.readEdits(0, 0))
+}
+
+func TestCopyFillsAnEmptyDocumentThatWasRestored(t *testing.T) {
+	c := newCluster(t)
+	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Restore{Restore: &wire.Restore{RestoreId: 1, PartCount: 1}}}).Error)
+	viewer := c.openSession(6, service.OpenOptions{})
+	c.RunFor(time.Second)
+	c.appendTo(sourceID, 1, "a")
+	require.Equal(t, "created", c.copyDocument())
+	c.RunFor(2 * time.Second)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_HISTORY_CHANGED, viewer.failure.GetCode())
+	require.Empty(t, viewer.contents)
+	require.Equal(t, []string{"a"}, c.readEdits(6, 0))
+}
+
+// encodeSubdocument returns the update in which client inserts the subdocument guid into the root array "pages".
+func encodeSubdocument(client int, guid string) string {
+	const documentKind, objectTag = byte(9), byte(118)
+	return string(yjstest.Encode(1, 1, client, 0, documentKind, 1, "pages", guid, objectTag, 0, 0))
+}
+
+// journal/bugs/copy-omits-subdocuments.md
+func TestCopyHasItsSubdocumentsBeforeItsRoot(t *testing.T) {
+	c := newCluster(t)
+	text := string(yjstest.EncodeInsertion(9, 0, "text"))
+	contents := map[string][]string{
+		"":        {encodeSubdocument(1, "page"), encodeSubdocument(2, "unsaved"), encodeSubdocument(3, "removed"), string(yjstest.EncodeDeletion(3, 0, 1))},
+		"/page":   {encodeSubdocument(4, "nested")},
+		"/nested": {text, encodeSubdocument(5, "page")},
+	}
+	for _, suffix := range []string{"", "/page", "/nested"} {
+		c.appendTo(sourceID+suffix, 1, contents[suffix]...)
+	}
+	c.appendTo(sourceID+"/removed", 1, text)
+	c.appendTo(sourceID+"/unrelated", 1, text)
+
+	first := c.startCopy(copying.Request{})
+	for first.next.documentID != documentID || first.next.request.GetRestore() == nil {
+		first.runSteps(1)
+	}
+	require.Nil(t, c.readDocument(documentID+"/nested").Error)
+	// The repetition keeps the subdocument of the first attempt.
+	c.appendTo(sourceID+"/page", 2, text)
+	require.Equal(t, []string{"created", "repeated"}, []string{c.copyDocument(), first.finish()})
+	for _, suffix := range []string{"", "/page", "/nested", "/removed", "/unsaved", "/unrelated"} {
+		if response := c.readDocument(documentID + suffix); contents[suffix] == nil {
+			require.Equal(t, wire.ErrorCode_ERROR_CODE_NOT_FOUND, response.Error.GetCode(), suffix)
+		} else {
+			require.True(t, slices.Equal(contents[suffix], listContents(response.Page)), suffix)
+		}
+	}
+}
