@@ -21,7 +21,9 @@ func makeInactiveKey(lifecycle Lifecycle, key string, state *wire.ReplicaState) 
 func (c *Catalog) loadInactive(lifecycle Lifecycle) {
 	c.inactive[lifecycle] = map[string][]*wire.ReplicaState{}
 	c.scanTable(lifecycle, "", func(key string, value []byte) bool {
-		c.trackInactive(lifecycle, key[storageIDLength:], disk.Decode[wire.ReplicaState](value))
+		state := disk.Decode[wire.ReplicaState](value)
+		c.checkLabel(state.Record.Configuration)
+		c.trackInactive(lifecycle, key[storageIDLength:], state)
 		return true
 	})
 }

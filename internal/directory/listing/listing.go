@@ -31,6 +31,8 @@ type Dependencies struct {
 	Links     *link.Manager
 	Router    *routing.Router
 	Directory *directory.Directory
+	// SubmitToShard is Router.Submit for a gateway, which also works while only its site reaches the others.
+	SubmitToShard func(shardKey string, request *wire.Request, done func(*wire.Response, *link.Peer))
 	// ShardIndexes lists the home shards that exist. Nil is all.
 	ShardIndexes []int
 	// CheckShard returns an error while the home shard with shardKey may lack the records of some documents.
@@ -107,7 +109,7 @@ func (q query) askShards(indexes []int, build func(index int) *wire.Request, han
 			host.RunForEach(chunk, func(index int, finishShard func()) {
 				request := build(index)
 				request.SetElapsed(q.Env.Clock.Now() - q.receivedAt)
-				q.Router.Submit(location.ShardKey(index), request, func(response *wire.Response, _ *link.Peer) {
+				q.SubmitToShard(location.ShardKey(index), request, func(response *wire.Response, _ *link.Peer) {
 					handle(index, response)
 					finishShard()
 				})

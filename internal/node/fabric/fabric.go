@@ -193,6 +193,7 @@ func New(env *host.Environment, config Config) *Fabric {
 	f.duties = duty.NewScheduler(env, f.engine, func() bool { return f.isDiskLow })
 	forListing := listing.Dependencies{
 		Env: env, Links: f.links, Router: f.router, Directory: f.directory, ShardIndexes: config.InitialShards, CheckShard: f.maintenance.CheckListing,
+		SubmitToShard: f.sessions.SubmitToShard,
 	}
 	f.querier, f.summaries = listing.NewQuerier(forListing), listing.NewServer(forListing)
 	f.duties.SetWorker(wire.Duty_DUTY_FEED, listing.NewPublisher(forListing, f.engine))

@@ -271,6 +271,10 @@ func (w wiring) DescribeBlockedRecovery(key string) *wire.Error {
 
 // CreateDocument implements routing.Handler.
 func (w wiring) CreateDocument(creation routing.Creation, done func(*wire.Record, *wire.Error)) {
+	if failure := w.sessions.CheckResidencyVersion(creation.Creator); failure != nil {
+		w.env.Clock.Schedule(0, func() { done(nil, failure) })
+		return
+	}
 	w.directory.CreateDocument(creation, done)
 }
 

@@ -18,7 +18,8 @@ const (
 )
 
 // copyReviewer discards the retained copies that no repair will use: all of them on a node that is draining
-// or full, and otherwise those whose documents have moved away or were deleted without this node hearing of it.
+// or full, and otherwise those whose documents have moved away or were deleted without this node hearing of it,
+// or have a label that the node has lost.
 type copyReviewer struct {
 	repairer *Repairer
 	// timer is pending unless a pass is running.
@@ -78,7 +79,7 @@ func (c *copyReviewer) reviewCopy(key string, done func()) {
 		case configuration.GetDeleted():
 			r.Engine.HandleRemoval(key, registered)
 		case !location.IsCopyHolder(configuration, r.Env.Self.Name) && configuration.GetIndex() >= removal.GetIndex(),
-			configuration.GetGeneration() > removal.GetGeneration():
+			configuration.GetGeneration() > removal.GetGeneration(), !r.Env.SatisfiesResidency(configuration.GetResidency()):
 			r.Engine.DiscardCopy(key)
 		}
 	})

@@ -35,7 +35,7 @@ func (t *route) createDocument(creator *pendingRequest, isSpeculative bool, done
 		return !isSpeculative || t.record == nil && !t.isClosed()
 	}
 	t.router.handler.CreateDocument(Creation{t.key, creator.request, isSpeculative, shouldRegister}, func(record *wire.Record, failure *wire.Error) {
-		if failure.GetCode() == wire.ErrorCode_ERROR_CODE_RESIDENCY_UNSATISFIABLE {
+		if code := failure.GetCode(); code == wire.ErrorCode_ERROR_CODE_RESIDENCY_UNSATISFIABLE || code == wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING {
 			if creator.createdGroupID != 0 {
 				creator.effect = effectPending
 			}

@@ -45,6 +45,23 @@ type submission struct {
 	isRepetition bool
 }
 
+// CheckResidencyVersion refuses request, which may be nil, if it has a label before the cluster version allows that.
+func (m *Manager) CheckResidencyVersion(request *wire.Request) *wire.Error {
+	if request.GetResidency() == nil || m.env.ClusterVersion.IsFinalized() {
+		return nil
+	}
+	return cmp.Or(m.handler.CheckClusterVersion(), wire.NewError(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "%v", m.env.ClusterVersion.CheckFeature("residency")))
+}
+
+// SubmitToShard runs a gateway's request for the home shard with key. Only a node that cannot serve needs the hop through its site.
+func (m *Manager) SubmitToShard(key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
+	if m.overlay.GetHealth(m.env.Self).CanServe() {
+		m.router.Submit(key, request, done)
+	} else {
+		m.submitToSite(key, request, done)
+	}
+}
+
 // submitToSite runs a request of this gateway. Only here may a request get a newer fence count, which
 // keeps the attempts of an answered request fenced wherever they still are (I11).
 func (m *Manager) submitToSite(key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
@@ -60,12 +77,7 @@ func (m *Manager) loadFenceCount(key string, request *wire.Request) {
 }
 
 func (m *Manager) submitWithFenceCount(key string, request *wire.Request, done func(*wire.Response, *link.Peer)) {
-	failure := m.handler.CheckReady()
-	if failure == nil && request.Residency != nil && !m.env.ClusterVersion.IsFinalized() {
-		failure = cmp.Or(m.handler.CheckClusterVersion(),
-			wire.NewError(wire.ErrorCode_ERROR_CODE_UPGRADE_PENDING, "%v", m.env.ClusterVersion.CheckFeature("residency")))
-	}
-	if failure != nil {
+	if failure := cmp.Or(m.handler.CheckReady(), m.CheckResidencyVersion(request)); failure != nil {
 		m.env.Clock.AfterFunc(0, func() { done(&wire.Response{Error: failure}, nil) })
 		return
 	}
