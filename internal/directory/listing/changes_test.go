@@ -1,6 +1,7 @@
 package listing_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway/convert"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
@@ -121,4 +123,39 @@ func TestSnapshotOfTheSameSeqAndSizeIsAChange(t *testing.T) {
 		c.RunFor(30 * time.Second)
 		require.Equal(t, 1, c.catchUp(follower), data)
 	}
+}
+
+// journal/bugs/feed-lags-without-a-home-shard.md
+func TestChangeArrivesInTimeWhileItsHomeShardHasNoQuorum(t *testing.T) {
+	c := startCluster(t, 1, false)
+	documentID := c.createInShard("team/", shardIndexes[0])
+	c.RunFor(time.Second)
+	hasReplica := func(node *world.Node, key string) bool { return testbed.GetFabric(node).Engine().Catalog().FindState(key) != nil }
+	var others, holders []*world.Node
+	for _, node := range c.Nodes() {
+		if hasReplica(node, location.DocumentKey(documentID)) {
+			holders = append(holders, node)
+		} else if hasReplica(node, location.ShardKey(shardIndexes[0])) {
+			others = append(others, node)
+		}
+	}
+	// The shard loses three of five voters, and the document at most one of three.
+	shared := slices.IndexFunc(holders, func(node *world.Node) bool { return hasReplica(node, location.ShardKey(shardIndexes[0])) })
+	stopped := append(others, holders[shared])[:3]
+	gateway, follower := holders[(shared+1)%len(holders)], &consumer{prefix: "team"}
+	require.True(t, c.pollOnce(gateway, follower, documentID))
+	c.RunFor(30 * time.Second)
+	c.pollOnce(gateway, follower, documentID)
+	for _, node := range stopped {
+		node.Crash()
+	}
+	c.RunFor(10 * time.Second)
+	edit := &wire.Append{ClientId: "writer", FirstClientSeq: 1, Edits: [][]byte{{1}}}
+	require.Nil(t, c.Submit(gateway, documentID, &wire.Request{Operation: &wire.Request_Append{Append: edit}}).Error)
+	c.RunFor(30 * time.Second)
+	var symptom error
+	if !c.pollOnce(gateway, follower, documentID) {
+		symptom = errors.New("the feed lacks an edit 30 s after its ack")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

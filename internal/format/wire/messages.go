@@ -76,6 +76,6 @@ func (c *Chunk) CopyWithPairs(pairs []*KeyValue) *Chunk {
 	return &Chunk{
 		TransferId: c.TransferId, Number: c.Number, Priority: c.Priority, Pairs: pairs, Header: c.Header, SkippedIndex: c.SkippedIndex,
 		HistoryId: c.HistoryId, TruncatedIndex: c.TruncatedIndex, SparseIndex: c.SparseIndex, IsLive: c.IsLive, Relay: c.Relay, Source: c.Source,
-		StateBytes: c.StateBytes,
+		StateBytes: c.StateBytes, IsKeepalive: c.IsKeepalive,
 	}
 }

@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/bivane/fabric/client"
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/harness/launcher"
 	"github.com/bivane/fabric/internal/harness/launcher/launchertest"
 	"github.com/bivane/fabric/internal/node/admin"
@@ -59,10 +61,27 @@ func TestVersionsAndCopiesRequireTheirPermissions(t *testing.T) {
 		require.Equal(t, http.StatusOK, getStatus(request.allowedToken, request.method, request.path), request.path)
 	}
 
+	// A copy must not give the subdocuments of its source to a token for the root alone.
+	operator := signToken("", auth.Admin)
+	const documentKind, objectTag = byte(9), byte(118)
+	for _, id := range []string{"root", "root/page"} {
+		update := yjstest.Encode(1, 1, 1, 0, documentKind, 1, "pages", "page", objectTag, 0, 0)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPatch, url+"/yjs/"+id, bytes.NewReader(update))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+operator)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	}
+	rootClaims := auth.Claims{Document: new("root"), Permissions: []auth.Permission{auth.Read}}
+	rootClaims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(time.Hour))
+	rootReader, err := auth.SignToken(cluster.TokenKey(), &rootClaims)
+	require.NoError(t, err)
+
 	// The library takes one token for the source and one for the target.
 	var sourceToken, targetToken string
 	c, err := client.New(client.Config{URLs: []string{url}, Token: func(_ context.Context, documentID string) (string, error) {
-		if documentID == "a-notes" {
+		if documentID == "a-notes" || documentID == "root" {
 			return sourceToken, nil
 		}
 		return targetToken, nil
@@ -84,5 +103,11 @@ func TestVersionsAndCopiesRequireTheirPermissions(t *testing.T) {
 		requireCode(step.expectedCode, err)
 		_, err = c.Copy(newContext(t), "a-notes", "b-earlier", client.CopyOptions{AtSeq: new(uint64(1))})
 		requireCode(step.expectedCode, err)
+	}
+	for _, step := range []struct{ sourceToken, expectedCode string }{{rootReader, protocol.CodePermissionDenied}, {signToken("root", auth.Read), ""}} {
+		sourceToken = step.sourceToken
+		_, err = c.Copy(newContext(t), "root", "b-root", client.CopyOptions{})
+		requireCode(step.expectedCode, err)
+		require.Equal(t, step.expectedCode == "", getStatus(operator, http.MethodGet, "b-root%2Fpage") == http.StatusOK)
 	}
 }

@@ -2,6 +2,7 @@ package fabric_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/copying"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -282,4 +284,21 @@ func TestCopyHasItsSubdocumentsBeforeItsRoot(t *testing.T) {
 			require.True(t, slices.Equal(contents[suffix], listContents(response.Page)), suffix)
 		}
 	}
+}
+
+// journal/bugs/refused-copy-creates-target.md
+func TestRefusedCopyLeavesNoID(t *testing.T) {
+	c := newCluster(t)
+	c.appendTo(sourceID, 1, encodeSubdocument(1, "page"))
+	c.appendTo(sourceID+"/page", 1, encodeSubdocument(2, "unsaved"))
+	first := c.startCopy(copying.Request{}).runSteps(1)
+	require.Nil(t, c.submitTo(sourceID, newDeleteRequest()).Error)
+	require.Equal(t, protocol.CodeDeleted, first.finish())
+	var symptom error
+	for _, id := range []string{documentID, documentID + "/page"} {
+		if c.submitTo(id, wire.NewLocateRequest()).Error == nil {
+			symptom = errors.Join(symptom, fmt.Errorf("%q has a location", id))
+		}
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
