@@ -130,7 +130,9 @@ func TestChangeArrivesInTimeWhileItsHomeShardHasNoQuorum(t *testing.T) {
 	c := startCluster(t, 1, false)
 	documentID := c.createInShard("team/", shardIndexes[0])
 	c.RunFor(time.Second)
-	hasReplica := func(node *world.Node, key string) bool { return testbed.GetFabric(node).Engine().Catalog().FindState(key) != nil }
+	hasReplica := func(node *world.Node, key string) bool {
+		return testbed.GetFabric(node).Engine().Catalog().FindState(key) != nil
+	}
 	var others, holders []*world.Node
 	for _, node := range c.Nodes() {
 		if hasReplica(node, location.DocumentKey(documentID)) {
