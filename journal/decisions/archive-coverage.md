@@ -24,6 +24,11 @@ The rejected options were compared by reasoning, and not built.
 | What the expiry verifies | Every object of the state | Reads each edited document daily |
 | | The base and the segments that replace others (chosen) | Damage elsewhere affects the earlier objects equally |
 
+## Cost
+
+A restore of 30,000 documents of one 2 KB edit, from a directory into four nodes on four cores of a busy machine, in alternating runs: 61.9, 60.4 and 67.9 s with 0.4.0, and 57.1, 70.2 and 67.1 s afterwards.
+The medians differ by 8%, which is within the spread. 100,000 documents were not measured.
+
 ## Tests
 
 `TestArchiveMatchesItsModel` keeps the true state of a document at every seq and time, through large edits and snapshots, copies, fills, moves, restarts, revivals, an emptied bucket, the expiry and a deletion. It then removes, truncates or misplaces one object.
