@@ -89,7 +89,8 @@ func (s *Split) ConfirmRestoreStatus(reply func(*wire.Response)) {
 // isMissingFor reports whether request must find no document, because only an unfinished copy has created it.
 func (s *Split) isMissingFor(request *wire.Read) bool {
 	last := s.state.Restore
-	return last.IsUnfinishedCopy() && last.MinGeneration == 0 && s.log.Configuration().Generation == 0 && !request.Create && request.Backup == nil
+	isPlainRead := !request.Create && request.GetFlags() == 0 && request.Backup == nil
+	return isPlainRead && last.IsUnfinishedCopy() && last.MinGeneration == 0 && s.log.Configuration().Generation == 0
 }
 
 // checkReadable is checkRestored for a read.
@@ -110,7 +111,11 @@ func (s *Split) InterceptDuringCopy(request *wire.Request, reply func(*wire.Resp
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Append, *wire.Request_Snapshot, *wire.Request_Create:
 	case *wire.Request_Read:
-		if s.isMissingFor(operation.Read) {
+		if request.HistoryId == 0 && s.isMissingFor(operation.Read) {
+			return false
+		}
+	case *wire.Request_HistoryRead:
+		if request.HistoryId == 0 && s.isMissingFor(&wire.Read{}) {
 			return false
 		}
 	default:

@@ -52,8 +52,9 @@ func (r Request) GetSourcePermission() auth.Permission {
 
 // Copier has the dependencies of a copy.
 type Copier struct {
-	Service service.Service
-	Gate    *capacity.Gate
+	Service  service.Service
+	Gate     *capacity.Gate
+	Verifier *auth.Verifier
 	// ClusterVersion is closed if it is nil.
 	ClusterVersion *version.Gate
 }

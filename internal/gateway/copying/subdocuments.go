@@ -72,7 +72,7 @@ func (c *operation) copySubdocument(ctx context.Context, guid string, requested 
 		return nil, nil
 	}
 	var failure, denial *protocol.Error
-	if c.SourceGrant.Allows(child.SourceID, auth.Read) && c.TargetGrant.Allows(child.TargetID, auth.Write) {
+	if c.isAllowed(c.SourceGrant, child.SourceID, auth.Read) && c.isAllowed(c.TargetGrant, child.TargetID, auth.Write) {
 		failure = child.readSource(ctx)
 	} else {
 		denial = protocol.NewError(protocol.CodePermissionDenied, "the copy needs %q on %q and %q on %q", auth.Read, child.SourceID, auth.Write, child.TargetID)
@@ -92,6 +92,11 @@ func (c *operation) copySubdocument(ctx context.Context, guid string, requested 
 		_, failure = child.writeTarget(ctx)
 	}
 	return nested, failure
+}
+
+// isAllowed also obeys a revocation that covers documentID and not its root.
+func (c *operation) isAllowed(grant *auth.Grant, documentID string, permission auth.Permission) bool {
+	return grant.Allows(documentID, permission) && c.Verifier.CheckRevocation(grant, auth.Scope{ID: documentID}) == nil
 }
 
 // listSubdocuments merges the content only if it has ever had a subdocument.

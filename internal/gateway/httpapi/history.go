@@ -98,7 +98,8 @@ func (c *call) createOrCopy() *protocol.Error {
 		return failure
 	}
 	copier := copying.Copier{
-		Service: service.TenantService{Service: c.config.Service, Tenant: c.target.Tenant}, Gate: c.config.Gate, ClusterVersion: c.config.Downloads.ClusterVersion,
+		Service: service.TenantService{Service: c.config.Service, Tenant: c.target.Tenant},
+		Gate:    c.config.Gate, Verifier: c.config.Verifier, ClusterVersion: c.config.Downloads.ClusterVersion,
 	}
 	request.SourceGrant, request.TargetGrant = c.grant, c.grant
 	return c.serveJob(jobSpec{run: func(ctx context.Context) jobResult {

@@ -49,7 +49,10 @@ func (c *connection) handleCopy(id uint32, request *protocol.Request) {
 		c.sendResponse(id, &protocol.Response{Error: failure})
 		return
 	}
-	copier := copying.Copier{Service: service.TenantService{Service: c.config.Service, Tenant: grant.Tenant()}, Gate: c.config.Gate, ClusterVersion: c.config.ClusterVersion}
+	copier := copying.Copier{
+		Service: service.TenantService{Service: c.config.Service, Tenant: grant.Tenant()},
+		Gate:    c.config.Gate, Verifier: c.config.Verifier, ClusterVersion: c.config.ClusterVersion,
+	}
 	copied.SourceGrant, copied.TargetGrant = sourceGrant, grant
 	c.startJob(id, grant, copied.TargetID, func(ctx context.Context) *protocol.Response {
 		ctx, stopWatch := c.config.Verifier.BindContext(ctx, sourceGrant, auth.Scope{ID: copied.SourceID})

@@ -302,3 +302,21 @@ func TestRefusedCopyLeavesNoID(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, symptom)
 }
+
+func TestAbandonedCopyEndsTheHistoryOfTheEmptyDocumentThatItFilled(t *testing.T) {
+	c := newCluster(t)
+	historyID := c.createEmptyDocument()
+	first := c.interruptLargeCopy()
+	c.RunFor(10 * time.Second)
+	c.requireHistoryRefused(historyID)
+	require.Empty(t, c.readEdits(6, 0))
+	require.Equal(t, protocol.CodeUnavailable, first.finish())
+}
+
+func TestAbandonedCopyDoesNotBlockAReadThatSetsAFlag(t *testing.T) {
+	c := newCluster(t)
+	first := c.interruptLargeCopy()
+	c.RunFor(10 * time.Second)
+	require.Nil(t, c.submitRequest(6, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{KeepDeleted: true}}}).Error)
+	require.Equal(t, protocol.CodeUnavailable, first.finish())
+}

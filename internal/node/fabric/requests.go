@@ -35,14 +35,11 @@ func (w wiring) serveMachine(replica *replication.Replica, from *link.Peer, requ
 	switch machine := replica.StateMachine().(type) {
 	case *document.Split:
 		machine.ReleaseParked()
-		if machine.RefuseOtherHistory(request.HistoryId, reply) {
+		if machine.InterceptDuringCopy(request, reply) || machine.RefuseOtherHistory(request.HistoryId, reply) {
 			return
 		}
 		if conflict := request.Residency.CheckDocument(replica.Configuration().Residency); conflict != nil {
 			replica.ReplyWhenConfirmed(reply, func() *wire.Response { return &wire.Response{Error: conflict} })
-			return
-		}
-		if machine.InterceptDuringCopy(request, reply) {
 			return
 		}
 		if failure := w.archive.Uploader.CheckChange(replica); failure != nil && (request.GetAppend() != nil || request.GetSnapshot() != nil) {
