@@ -9,6 +9,7 @@
 | The token is in the URL | The provider answered the request for a renewal with an empty one | The same |
 | The application's cache returns the same token 30 s before the expiry | The node asked only once, so each expiry was a reconnect | It asks again each second |
 | The token expires while its document waits for a quorum | The check after the wait was terminal | It closes the socket with 1013, as any expiry does |
+| Version 2 replaces a provider during its handshake, and has a slow token (found by `sequences.test.ts`) | It takes the "authenticated" for its predecessor, and sends no token | Once the client has closed a document, a sync step 1 without a token causes a reconnect |
 | Version 2 without its own token has a state vector above 64 KiB | That was the limit of a socket without a document, even with a valid token in its URL | Such a socket has a viewer's limit |
 
 A renewed token with another `residency` claim was accepted unchecked, and now causes a reconnect.

@@ -214,3 +214,16 @@ func TestRetainedStateVectorsCountTowardTheMemoryBudget(t *testing.T) {
 	plain.closeSocket()
 	f.waitUntil("the vectors are released", func() bool { return loop.GetReservedBytes(admission.Read) < clientCount*minEntryBytes })
 }
+
+func TestHocuspocusProviderThatHasItsPredecessorsAuthenticationReconnects(t *testing.T) {
+	f, issueToken := startWithTokens(t, room.Limits{TokenTimeout: time.Hour})
+	p := f.dialProvider()
+	p.sendMessage(yjs.MessageToken, issueToken(time.Hour))
+	p.synchronize(nil, emptyUpdate)
+	p.address += "\x00remounted"
+	p.sendMessage(yjs.MessageToken, issueToken(time.Hour))
+	p.sendMessage(yjs.MessageSyncStep1, emptyVector)
+	p.sendMessage(yjs.MessageClose, nil)
+	p.sendMessage(yjs.MessageSyncStep1, emptyVector)
+	p.expectReconnect()
+}

@@ -131,6 +131,8 @@ func (c *channel) classifyMessage(received message) input {
 		if c.hasRequested && m.isCounted(c, received.payload) {
 			result.acks.count = 1
 		}
+	case yjs.MessageClose:
+		m.hasClosedChannel = true
 	case yjs.MessageSyncStep2:
 		m.replay.finish()
 		if c.isAnswerDue { // The provider does not count its other answers.

@@ -58,8 +58,8 @@ type multiplexer struct {
 	handovers sync.WaitGroup
 	// loss is set once the client has sent an update that may be neither stored nor queued.
 	loss atomic.Pointer[protocol.Error]
-	// The reader owns hasTenant.
-	hasTenant bool
+	// The reader owns these fields. hasClosedChannel is set once the client has closed a document.
+	hasTenant, hasClosedChannel bool
 
 	mutex sync.Mutex
 	// channels is indexed by address.

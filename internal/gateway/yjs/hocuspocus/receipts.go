@@ -1,14 +1,19 @@
 package hocuspocus
 
 import (
+	"maps"
 	"sync"
 	"time"
 
 	"github.com/bivane/fabric/internal/gateway/socket"
 )
 
-// receiptDelay precedes the ping for an ack. A browser answers a ping before its page has handled the earlier messages.
-const receiptDelay = 250 * time.Millisecond
+const (
+	// receiptDelay precedes the ping for an ack. A browser answers a ping before its page has handled the earlier messages.
+	receiptDelay = 350 * time.Millisecond
+	// maxPingPostponements lets the acks of a typist share a ping.
+	maxPingPostponements = 8
+)
 
 // ackReceipts has the addresses whose acks the client may not have handled yet.
 //
@@ -38,25 +43,37 @@ func (m *multiplexer) awaitReceipt(address string) {
 	}
 	r.recent[address] = struct{}{}
 	if r.pinged == nil {
-		m.schedulePing()
+		m.schedulePing(0)
 	} else if len(r.recent) > 2*maxChannels {
 		m.conn.CloseOutput(socket.CloseTryAgainLater, "the client does not answer pings")
 	}
 }
 
-// schedulePing requires receipts.mutex.
-func (m *multiplexer) schedulePing() {
+// schedulePing adds the recent acks to the next ping. It requires receipts.mutex.
+func (m *multiplexer) schedulePing(postponementCount int) {
 	r := &m.receipts
-	if r.pinged, r.recent = r.recent, nil; r.pinged == nil {
+	maps.Copy(r.recent, r.pinged)
+	r.pinged, r.recent = r.recent, nil
+	time.AfterFunc(receiptDelay, func() { m.sendPing(postponementCount) })
+}
+
+func (m *multiplexer) sendPing(postponementCount int) {
+	r := &m.receipts
+	r.mutex.Lock()
+	if r.recent != nil && postponementCount < maxPingPostponements {
+		defer r.mutex.Unlock()
+		m.schedulePing(postponementCount + 1)
 		return
 	}
-	time.AfterFunc(receiptDelay, func() {
-		if m.waitUntilReceived() == nil {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			m.schedulePing()
-		}
-	})
+	r.mutex.Unlock()
+	if m.waitUntilReceived() != nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.pinged = nil; r.recent != nil {
+		m.schedulePing(0)
+	}
 }
 
 func (m *multiplexer) waitUntilReceived() error {

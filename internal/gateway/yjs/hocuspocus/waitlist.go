@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/gateway/capacity"
+	"github.com/bivane/fabric/internal/gateway/socket"
 	"github.com/bivane/fabric/internal/gateway/upload"
 )
 
@@ -107,6 +108,9 @@ func (m *multiplexer) receiveFirstStep1(address string, step1 message) {
 	case failure == nil:
 		m.releaseWaiting(opened)
 		opened.receiveMessage(step1)
+	case failure.Code == protocol.CodeTokenMissing && m.hasClosedChannel:
+		// Version 2 omits its token if the "authenticated" for its predecessor has arrived while it was fetching it.
+		m.conn.CloseOutput(socket.CloseTryAgainLater, "reconnect to send the token")
 	case failure.Code == protocol.CodeTokenMissing:
 		m.delayRefusal(address, failure) // Without room, the provider only waits.
 	default:
