@@ -61,9 +61,14 @@ export class MockNode {
     socket.on("message", (data: Buffer) => {
       for (const message of protocol.ClientFrame.decode(data).messages) {
         if (message.open) this.opens.push(message.open);
-        const { reconnectSpreadMs } = this;
-        const pong = message.ping && { ...message.ping, keepaliveMs: 0, reconnectSpreadMs };
-        if (pong) setTimeout(() => send({ id: 0, pong }), this.pongDelayMs);
+        const { ping } = message;
+        // A Pong with the value from the time of its Ping would replace one that a test has sent since.
+        const sendPong = (nonce: number) =>
+          send({
+            id: 0,
+            pong: { nonce, keepaliveMs: 0, reconnectSpreadMs: this.reconnectSpreadMs },
+          });
+        if (ping) setTimeout(() => sendPong(ping.nonce), this.pongDelayMs);
         else send(...this.answerMessage(message).map((answer) => ({ id: message.id, ...answer })));
       }
     });
