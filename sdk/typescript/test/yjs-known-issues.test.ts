@@ -1,6 +1,7 @@
 /** Open bugs of stored Yjs updates. The README's known issues describe them. */
 import { beforeEach, describe, expect, test } from "vitest";
 import * as Y from "yjs";
+import { Deferred } from "../src/async.ts";
 import { MemoryEditStore } from "../src/memory-store.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
@@ -101,6 +102,21 @@ describe("a cache lacks an insertion, and has the deletion of its neighbour", ()
     text = JSON.stringify((await createAdminClient().readYDoc(getDocumentId())).getArray("blocks"));
   });
   test.fails("the insertion stays", () => expect(text).toContain("too large"));
+});
+
+describe("the store hangs with a stored draft", () => {
+  beforeEach(async () => {
+    const store = new FixedStore(getDocumentId(), [[encodeText("template", 1)]]);
+    const client = createClient({ sites: selectSite(getCluster()), store });
+    const [claimQueues, synced] = [store.claimQueues.bind(store), new Deferred()];
+    store.claimQueues = () => synced.promise.then(claimQueues);
+    const provider = new YjsProvider(client, getDocumentId(), new Y.Doc());
+    await provider.waitSynced();
+    text = provider.doc.getText().toJSON();
+    synced.resolve();
+    provider.doc.destroy();
+  });
+  test.fails("the synced document has it", () => expect(text).toBe("template"));
 });
 
 describe("the store has a queue without an author", () => {
