@@ -46,7 +46,7 @@ type rules struct {
 	readsHomeShardFirst, rejectsLostAnswers, acceptsQuorumOfAnswers                           bool
 	omitsMinimum, omitsSpentVote, gossipsAppliedIndex, omitsShardIndexInAnswers               bool
 	acceptsAnyTokenHolder, acceptsRecoveringHolder                                            bool
-	trustsTokenHolders, omitsJoiningHolders                                                   bool
+	trustsTokenHolders, omitsJoiningHolders, trustsSoleShardHolder                            bool
 	omitsStoredQuorum, omitsNewestQuorum                                                      bool
 	omitsTokenBinding, issuesTokenBeforeRecovery                                              bool
 	omitsSoleVoterRead, acceptsNoTokenHolder, keepsStoredToken, countsRejoinedHolders         bool
@@ -120,9 +120,8 @@ type scope struct {
 	keepsRemovedRunning bool
 	// allowsForeignHolders leaves tokens with nodes outside the group too, as the node's other groups do.
 	allowsForeignHolders, allowsIntents bool
-	// exceedsTokenBound restores a stopped disk of a home shard of three although only fenced processes hold its token.
 	// exemptsEarlyRemoval does not count a node that was removed before a move, even if it took part in it.
-	exceedsTokenBound, exemptsEarlyRemoval bool
+	exemptsEarlyRemoval bool
 	// startsInFirstRelease begins with the moves of the first release, and allows one upgrade unless postponesUpgrade is set.
 	startsInFirstRelease, postponesUpgrade bool
 	// offersTokensEarly lets a node keep working between giving out its token and halting.

@@ -183,7 +183,9 @@ func (m *model) canResumeByToken(s *state, asker int) bool {
 		unconfirmed |= newest.members &^ s.listTokenHolders(asker) &^ makeSingleton(asker)
 	}
 	switch {
-	case unconfirmed == 0 || m.isShard || m.trustsTokenHolders:
+	case m.isShard:
+		return (s.listTokenHolders(asker)&s.entries[s.nodes[asker].applied].oldVoters).countNodes() >= 2 || m.trustsSoleShardHolder
+	case unconfirmed == 0 || m.trustsTokenHolders:
 		return true
 	case !m.isHomeReachable || m.mayHaveMissedMoveEnd(s, asker):
 		return false
