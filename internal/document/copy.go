@@ -20,11 +20,21 @@ func canReplace(request *wire.Restore, state *wire.DocumentState) bool {
 	if request.ReplacedRunId == nil || request.PartIndex > 0 || last == nil || last.RunId != *request.ReplacedRunId || last.RestoreId == request.RestoreId {
 		return false
 	}
+	if isUnfinishedBackup(last) {
+		// An empty part discards what another run has written, and the same run's content then replaces that part.
+		isOwnEmptyPart := last.RunId == request.RunId && last.PartIndex == 0 && state.Seq == 0
+		return !request.IsCopy && request.Source == nil && (request.Part == nil || isOwnEmptyPart)
+	}
 	if state.Seq == 0 && last.IsUnfinishedCopy() {
 		return true
 	}
 	// The content must follow the truncation of the log, or the start of the next generation.
 	return request.Part == nil && (last.IsUnfinishedCopy() || state.Seq == 0 && last.IsLastPart() && request.IsUnfinishedCopy())
+}
+
+// isUnfinishedBackup reports whether last, which may be nil, belongs to an operator's restore that has further parts.
+func isUnfinishedBackup(last *wire.Restore) bool {
+	return last != nil && !last.IsLastPart() && !last.IsUnfinishedCopy()
 }
 
 // getMinGeneration returns wire.Restore.MinGeneration for the next part that the owner accepts.

@@ -212,7 +212,9 @@ func continuesState(part *wire.DocumentPart, state *wire.DocumentState) bool {
 
 // applyRestore applies what a part has beyond an ordinary command, which then follows.
 func (s *Split) applyRestore(entry *wire.Entry, command *wire.DocumentCommand) {
-	if command.Restore.PartIndex == 0 && s.state.Seq > 0 {
+	// Unlike a copy, a restore may have written client windows at seq 0.
+	discardsWindows := isUnfinishedBackup(s.state.Restore) && command.Snapshot == nil && len(command.Edits) == 0
+	if command.Restore.PartIndex == 0 && (s.state.Seq > 0 || discardsWindows) {
 		s.discardCopy(entry.Index)
 	}
 	for _, history := range command.Restore.Part.GetClients() {

@@ -3630,7 +3630,7 @@ type Restore struct {
 	IsCopy bool `protobuf:"varint,340,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	// The fields below are for a copy, and need cluster version 6.
 	Source *CopySource `protobuf:"bytes,600,opt,name=source,proto3" json:"source,omitempty"`
-	// This first part replaces an unfinished copy, or a finished one without content, if this run wrote its latest part.
+	// This first part replaces an unfinished copy or restore, or a finished one without content, if this run wrote its latest part.
 	ReplacedRunId *uint64 `protobuf:"fixed64,601,opt,name=replaced_run_id,json=replacedRunId,proto3,oneof" json:"replaced_run_id,omitempty"`
 	// Set by the owner: clients may have seen the earlier generations, so the content must wait for this one.
 	MinGeneration uint64 `protobuf:"varint,602,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`

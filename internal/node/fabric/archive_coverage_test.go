@@ -262,3 +262,34 @@ func TestRestoreFillsAnEmptyDocumentThatHasTakenALostID(t *testing.T) {
 	require.Empty(t, c.restoreArchive(c.Objects, history.Latest, ""))
 	require.Equal(t, []string{"a"}, c.readEdits(0, 0))
 }
+
+func TestRepeatedRestoreReplacesAnInterruptedOneOfAnEarlierState(t *testing.T) {
+	source, snapshot := newSlowlyArchivingCluster(t), strings.Repeat("s", 300_000)
+	source.appendEdits(0, 1, "a")
+	source.writeSnapshot(1, snapshot)
+	source.appendEdits(0, 2, "b")
+	source.flushArchive()
+	window := &wire.ClientHistory{ClientId: "other", LastClientSeq: 1, Seqs: []uint64{1}, Hashes: []uint64{1}}
+	for _, part := range []*wire.DocumentPart{
+		{Clients: []*wire.ClientHistory{window}},
+		{Edits: []*wire.Edit{{Seq: 1, ClientId: "other", ClientSeq: 1, Data: []byte("earlier")}}},
+	} {
+		c := startSites(&cluster{t: t, archiveConfig: source.archiveConfig, seed: 2}, 2*sitesPerArea, farRTT)
+		interrupted := &wire.Restore{RestoreId: 1, RunId: 1, PartCount: 3, Part: part}
+		require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Restore{Restore: interrupted}}).Error)
+		require.Empty(t, c.restoreArchive(source.Objects, history.Latest, ""))
+
+		require.Nil(t, c.submitAppend(0, &wire.Append{ClientId: "other", FirstClientSeq: 1, Edits: [][]byte{[]byte("c")}}).Error)
+		restoredMs := c.markTime()
+		c.appendEdits(0, 3, "d")
+		_, contents := c.readRestored(restoredMs)
+		require.True(t, slices.Equal([]string{snapshot, "b", "c"}, contents))
+	}
+}
+
+func TestUndoSkipsTheTargetOfAnUnfinishedCopy(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	reservation := &wire.Restore{RestoreId: 1, RunId: 1, PartCount: 2, IsCopy: true, Source: &wire.CopySource{Seq: 1}}
+	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Restore{Restore: reservation}}).Error)
+	require.Contains(t, strings.Join(c.restoreArchive(c.Objects, c.markTime(), "undo/"), ""), "it did not exist at that time")
+}

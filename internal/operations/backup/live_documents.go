@@ -116,6 +116,11 @@ func (r documentTask) addHead(ctx context.Context, documentID string, own *histo
 			return nil, err
 		case client.GetErrorCode(err) == protocol.CodeDeleted:
 			return history.ListDocument(r.Store, r.ownID, documentID) // The deletion has uploaded what it could.
+		case client.GetErrorCode(err) == protocol.CodeNotFound:
+			if own.IsEmpty() {
+				return nil, nil // Only an unfinished copy has the ID.
+			}
+			return own, nil
 		case err != nil:
 			r.outcome.OwnerlessCount.Add(1)
 			return own, nil

@@ -60,7 +60,7 @@ func (c *Cluster) RestoreBackup(ctx context.Context, file io.Reader, options Res
 		}
 		restores.Go(func() error {
 			defer memory.Release(weight)
-			return c.restoreDocument(ctx, document, listed.Sites, runID)
+			return c.restoreDocument(ctx, c.newDocumentRestore(document, listed.Sites, runID))
 		})
 		return nil
 	})
@@ -98,14 +98,15 @@ type documentRestore struct {
 	runID     uint64
 	// isRepeated is true if another run had written the last part.
 	isRepeated bool
+	// replacesUnfinished is set if a repetition of the command may have other content than the interrupted run.
+	replacesUnfinished bool
 }
 
 func (c *Cluster) newDocumentRestore(document *archive.Document, sites []string, runID uint64) *documentRestore {
 	return &documentRestore{cluster: c, document: document, key: location.DocumentKey(document.Id), site: chooseSite(document, sites), runID: runID}
 }
 
-func (c *Cluster) restoreDocument(ctx context.Context, document *archive.Document, sites []string, runID uint64) error {
-	restore := c.newDocumentRestore(document, sites, runID)
+func (c *Cluster) restoreDocument(ctx context.Context, restore *documentRestore) error {
 	if err := restore.writeAndVerify(ctx); err != nil {
 		return c.recordFailure(restore.key, err)
 	}
@@ -161,7 +162,11 @@ func (r *documentRestore) writeParts(ctx context.Context, parts [][]byte) (*cont
 			return nil, fmt.Errorf("part %d is malformed: %w", index, err)
 		}
 		content.addContent(request.Part.Snapshot, request.Part.Edits, r.document.Seq)
-		response, err := r.cluster.submitRequest(ctx, r.site, r.key, &wire.Request{Residency: residency, Operation: &wire.Request_Restore{Restore: request}})
+		response, err := r.submitPart(ctx, residency, request)
+		if index == 0 && r.replacesUnfinished && client.GetErrorCode(err) == protocol.CodeExpectedSeqMismatch && r.discardUnfinished(ctx, residency, request) {
+			request.ReplacedRunId = &r.runID
+			response, err = r.submitPart(ctx, residency, request)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -169,6 +174,21 @@ func (r *documentRestore) writeParts(ctx context.Context, parts [][]byte) (*cont
 		r.cluster.Progress.ByteCount.Add(uint64(len(encoded)))
 	}
 	return content, nil
+}
+
+func (r *documentRestore) submitPart(ctx context.Context, residency *wire.Residency, request *wire.Restore) (*wire.Response, error) {
+	return r.cluster.submitRequest(ctx, r.site, r.key, &wire.Request{Residency: residency, Operation: &wire.Request_Restore{Restore: request}})
+}
+
+// discardUnfinished reports whether it has emptied an unfinished restore that refuses first. No client has seen that content.
+func (r *documentRestore) discardUnfinished(ctx context.Context, residency *wire.Residency, first *wire.Restore) bool {
+	response, err := r.submitPart(ctx, residency, &wire.Restore{IsQuery: true})
+	last := response.GetRestoreStatus().GetLastPart()
+	if err != nil || last == nil || last.IsLastPart() || last.IsUnfinishedCopy() {
+		return false
+	}
+	_, err = r.submitPart(ctx, residency, &wire.Restore{RestoreId: ^first.RestoreId, RunId: r.runID, PartCount: 2, ReplacedRunId: &last.RunId})
+	return err == nil
 }
 
 // verifyContent reads the document back. It accepts later edits only if this command has written the

@@ -208,6 +208,8 @@ func (r documentTask) restoreListed(ctx context.Context, documentID string, own,
 		}
 	}
 	switch {
+	case own == nil && other == nil:
+		return r.skipUncreated(documentID)
 	case own.IsEmpty() && other != nil:
 		return r.restoreListing(ctx, other)
 	case own.IsDeleted(r.TimeMs):
@@ -294,7 +296,7 @@ func (r documentTask) restoreTombstone(ctx context.Context, listing *history.Lis
 	r.releaseObjects()
 	switch {
 	case r.options.AddedPrefix == "":
-		return r.newDocumentRestore(&archive.Document{Id: documentID, Deleted: true, Residency: residency}, r.sites, r.runID).writeAndVerify(ctx)
+		return r.newRestore(&archive.Document{Id: documentID, Deleted: true, Residency: residency}).writeAndVerify(ctx)
 	case slices.Contains(r.options.DocumentIDs, documentID):
 		return errors.New("it was deleted: pass an --at-time before its deletion")
 	default:
@@ -308,13 +310,21 @@ func (r documentTask) restoreListing(ctx context.Context, listing *history.Listi
 	}
 	archived, err := readArchivedDocument(ctx, listing, r.TimeMs)
 	switch {
-	case errors.Is(err, history.ErrNotCreated) && !slices.Contains(r.options.DocumentIDs, listing.DocumentID):
-		return nil
+	case errors.Is(err, history.ErrNotCreated):
+		return r.skipUncreated(listing.DocumentID)
 	case err != nil:
 		return err
 	default:
 		return r.writeDocument(ctx, archived)
 	}
+}
+
+// skipUncreated fails only for a document that the operator has named.
+func (r documentTask) skipUncreated(documentID string) error {
+	if slices.Contains(r.options.DocumentIDs, documentID) {
+		return history.ErrNotCreated
+	}
+	return nil
 }
 
 func (r documentTask) writeDocument(ctx context.Context, archived archivedDocument) error {
@@ -329,5 +339,12 @@ func (r documentTask) writeDocument(ctx context.Context, archived archivedDocume
 	defer r.nodeMemory.Release(weight)
 	r.releaseObjects()
 	document.Id = r.options.AddedPrefix + document.Id
-	return r.restoreDocument(ctx, document, r.sites, r.runID)
+	return r.restoreDocument(ctx, r.newRestore(document))
+}
+
+// newRestore replaces an unfinished restore, because the archive may have changed since that was interrupted.
+func (r documentTask) newRestore(document *archive.Document) *documentRestore {
+	restore := r.newDocumentRestore(document, r.sites, r.runID)
+	restore.replacesUnfinished = true
+	return restore
 }
