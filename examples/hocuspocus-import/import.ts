@@ -42,6 +42,8 @@ async function storeUpdate(documentId: string, update: Uint8Array<ArrayBuffer>):
 }
 
 const database = new sqlite.Database(positionals[0], { readOnly: true, fileMustExist: true });
+// This build of SQLite has no shared memory, so it reads a database in WAL mode only with this lock.
+database.exec("PRAGMA locking_mode = EXCLUSIVE");
 const names = database
   .all("SELECT name FROM documents ORDER BY name DESC")
   .map(({ name }) => name as string);

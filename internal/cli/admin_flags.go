@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bivane/fabric/internal/node/admin"
+	"github.com/bivane/fabric/internal/security/pemfile"
 )
 
 const defaultAdminURL = "http://127.0.0.1:7402"
@@ -46,7 +47,7 @@ func loadClientTLSConfig(caFile string) (*tls.Config, error) {
 	if caFile == "" {
 		return nil, nil
 	}
-	authorities, err := os.ReadFile(caFile)
+	authorities, err := pemfile.ReadFile(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("--ca-file: %w", err)
 	}

@@ -71,7 +71,9 @@ func (f *provisionFlags) provisionNodes(command *cobra.Command, inventoryFile st
 	}
 	credentials, err := f.prepareCredentials(command, machines, len(earlierNames) == 0)
 	for index := 0; err == nil && index < len(machines); index++ {
-		err = f.output.CheckChange(machines[index], credentials)
+		if err = f.output.CheckChange(machines[index], credentials); err == nil && f.settingsFile == "" {
+			err = f.output.CheckSharedKeys(machines[index])
+		}
 	}
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/node/config"
 	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/pemfile"
 	"github.com/bivane/fabric/internal/security/pki"
 )
 
@@ -80,7 +81,7 @@ func (s *secrets) loadHTTPSCertificate() error {
 	if s.config.TLSCertFile == "" {
 		return nil
 	}
-	certificate, err := tls.LoadX509KeyPair(s.config.TLSCertFile, s.config.TLSKeyFile)
+	certificate, err := pemfile.LoadKeyPair(s.config.TLSCertFile, s.config.TLSKeyFile)
 	if err != nil {
 		return fmt.Errorf("tls_cert_file, tls_key_file: %w", err)
 	}

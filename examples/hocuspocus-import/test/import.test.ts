@@ -35,6 +35,8 @@ test("imports a real database, and merges a client that still has the old docume
     document,
     database.get("SELECT data FROM documents WHERE name = 'notes'")!.data as Uint8Array,
   );
+  // The second import reads a database in WAL mode.
+  database.exec("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL");
   database.close();
   document.getXmlFragment("default").push([new Y.XmlElement("hr")]);
   const returning = createProvider(4, createSocket(4, url), "notes", { token, document });

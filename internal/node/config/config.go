@@ -29,6 +29,9 @@ const (
 // Config is a node's configuration. The node's name and site come from its certificate. bindKeys
 // describes each field.
 type Config struct {
+	// isForOtherMachine is true if no node of this process will use the configuration.
+	isForOtherMachine bool
+
 	DataDirectory string
 	UpgradeNodes  []string
 	FailureDomain string

@@ -24,6 +24,15 @@ func checkLabels(labels []string) error {
 	return nil
 }
 
+// openStore returns no store and no error for a URL that needs the environment variables of another machine.
+func (c *Config) openStore(ctx context.Context, storeURL string) (host.ObjectStore, error) {
+	store, err := objectstore.Open(ctx, storeURL)
+	if c.isForOtherMachine && errors.As(err, new(objectstore.EnvironmentError)) {
+		return nil, nil
+	}
+	return store, err
+}
+
 // OpenResidencyStores returns the stores of ResidencyArchiveURLs by label. It does not contact them.
 func (c *Config) OpenResidencyStores(ctx context.Context) (map[string]host.ObjectStore, error) {
 	stores := map[string]host.ObjectStore{}
@@ -31,12 +40,12 @@ func (c *Config) OpenResidencyStores(ctx context.Context) (map[string]host.Objec
 		label, storeURL, _ := strings.Cut(value, "=")
 		if !slices.Contains(c.Labels, label) {
 			return nil, fmt.Errorf("%.64q is not in labels; each value must be LABEL=URL, with a label of this node", label)
-		} else if stores[label] != nil {
+		} else if _, isDuplicate := stores[label]; isDuplicate {
 			return nil, fmt.Errorf("the label %q has two URLs", label)
 		} else if c.ArchiveURL != "" && strings.TrimSuffix(storeURL, "/") == strings.TrimSuffix(c.ArchiveURL, "/") {
 			return nil, fmt.Errorf("the URL for %q is archive_url, whose archivers need not have that label", label)
 		}
-		store, err := objectstore.Open(ctx, storeURL)
+		store, err := c.openStore(ctx, storeURL)
 		if err != nil {
 			return nil, fmt.Errorf("the URL for %q: %w", label, err)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/gateway/origin"
-	"github.com/bivane/fabric/internal/storage/objectstore"
 )
 
 const (
@@ -72,7 +71,7 @@ func (c *Config) validateKeys() (err error) {
 		check("stop_timeout", fmt.Errorf("%v is negative", c.StopTimeout))
 	}
 	if c.ArchiveURL != "" {
-		_, urlError := objectstore.Open(context.Background(), c.ArchiveURL)
+		_, urlError := c.openStore(context.Background(), c.ArchiveURL)
 		check("archive_url", urlError)
 	}
 	_, storeError := c.OpenResidencyStores(context.Background())

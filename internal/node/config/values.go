@@ -24,7 +24,7 @@ func ReadValues(path string) (Values, error) {
 
 // Validate returns the configuration of a node with these values and no overrides. It reads none of the files that they name.
 func (v Values) Validate() (*Config, error) {
-	config := &Config{}
+	config := &Config{isForOtherMachine: true}
 	if err := applyValues(config.bindKeys(), v); err != nil {
 		return nil, err
 	}

@@ -2,10 +2,10 @@ package provision
 
 import (
 	"bytes"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/bivane/fabric/internal/node/config"
+	"github.com/bivane/fabric/internal/security/pemfile"
 	"github.com/bivane/fabric/internal/security/pki"
 )
 
@@ -99,7 +100,13 @@ func (o Output) CheckChange(m *Machine, credentials Credentials) error {
 	if identity, _ := pki.ReadIdentity(certificate); identity.Site != m.Site {
 		return fmt.Errorf("line %d: node %q has been at site %q, and a name cannot move; give it a new name", m.line, m.Name, identity.Site)
 	}
-	if !o.RenewsAll && !pki.IsIssuedBy(certificate, credentials.AuthorityFile) {
+	isIssuerTrusted, trustedFile := pki.IsIssuedBy(certificate, credentials.AuthorityFile), o.getPath(m, authorityFile)
+	// A missing or damaged trustedFile proves nothing, and is written again.
+	if isIssuerTrusted && pki.IsIssuedBy(certificate, trustedFile) && !credentials.Authority.IsTrustedBy(trustedFile) {
+		return fmt.Errorf("node %q does not trust the first authority in %s, which is retired or not introduced yet; correct --ca-dir",
+			m.Name, credentials.AuthorityFile)
+	}
+	if !o.RenewsAll && !isIssuerTrusted {
 		return fmt.Errorf("no authority in %s has issued the certificate of node %q; correct --ca-dir, or replace the certificate with --renew",
 			credentials.AuthorityFile, m.Name)
 	}
@@ -108,6 +115,18 @@ func (o Output) CheckChange(m *Machine, credentials Credentials) error {
 		if domain := (&Machine{Site: m.Site, settings: settings}).getFailureDomain(); domain != m.getFailureDomain() {
 			return fmt.Errorf("line %d: site %q has had the failure_domain %q, which cannot change once the site has joined; if it has not, delete %s",
 				m.line, m.Site, domain, o.getPath(m, configFile))
+		}
+	}
+	return nil
+}
+
+// CheckSharedKeys refuses a machine whose earlier configuration has a value that no column explains. It is for a run without shared settings.
+func (o Output) CheckSharedKeys(m *Machine) error {
+	previous, _ := config.ReadValues(o.getPath(m, configFile))
+	for _, key := range slices.Sorted(maps.Keys(previous)) {
+		isDerived := key == "seeds" || key == "peer_advertise"
+		if !isDerived && !slices.Contains(m.titles, key) && fmt.Sprint(previous[key]) != fmt.Sprint(m.values[key]) {
+			return fmt.Errorf("node %q would lose its value of %s; pass --settings as in the earlier run, or with an empty file to drop the value", m.Name, key)
 		}
 	}
 	return nil
@@ -156,7 +175,7 @@ func (o Output) buildFiles(m *Machine, credentials Credentials) (files map[strin
 
 // needsCertificate is also true if an interrupted run has replaced only the key.
 func (o Output) needsCertificate(m *Machine) bool {
-	pair, err := tls.LoadX509KeyPair(o.getPath(m, certificateFile), o.getPath(m, keyFile))
+	pair, err := pemfile.LoadKeyPair(o.getPath(m, certificateFile), o.getPath(m, keyFile))
 	return o.RenewsAll || err != nil || time.Until(pair.Leaf.NotAfter) < renewalPeriod || !pki.HasHosts(pair.Leaf, m.Hosts)
 }
 

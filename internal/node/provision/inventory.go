@@ -31,6 +31,8 @@ type Machine struct {
 	Hosts []string
 
 	line int
+	// titles are those of the inventory's columns.
+	titles []string
 	// values is the configuration file, and settings its meaning.
 	values   config.Values
 	settings *config.Config
@@ -99,7 +101,7 @@ func checkTitles(titles []string) error {
 }
 
 func parseMachine(row table.Row, titles []string, shared config.Values) (m *Machine, err error) {
-	m = &Machine{line: row.Line, values: newDefaultValues()}
+	m = &Machine{line: row.Line, titles: titles, values: newDefaultValues()}
 	maps.Copy(m.values, shared)
 	for index, cell := range row.Cells {
 		switch title := (table.Row{Cells: titles}).GetCell(index); {

@@ -4,6 +4,7 @@ package pemfile
 import (
 	"bytes"
 	"crypto"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -22,14 +23,32 @@ var contentLine = regexp.MustCompile(`(?m)^\s*[^#\s]`)
 // ErrEmpty is the error of a file that has only blank lines and comments.
 var ErrEmpty = errors.New("no PEM block found: the file is empty")
 
+// ReadFile returns the content of a file without a byte order mark, which would hide the first block from pem.Decode.
+func ReadFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	return bytes.TrimPrefix(content, []byte("\ufeff")), err
+}
+
+// LoadKeyPair is tls.LoadX509KeyPair for files that may start with a byte order mark.
+func LoadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, err := ReadFile(certificatePath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := ReadFile(keyPath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
 // ReadBlocks returns the blocks of a file, at least one. It refuses a file with a malformed block,
 // which pem.Decode would skip.
 func ReadBlocks(path string) (blocks []*pem.Block, err error) {
-	content, err := os.ReadFile(path)
+	content, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		blocks = append(blocks, block)
 	}

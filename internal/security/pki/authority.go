@@ -121,6 +121,9 @@ func IsIssuedBy(certificate *x509.Certificate, path string) bool {
 	return slices.ContainsFunc(authorities, func(authority *x509.Certificate) bool { return certificate.CheckSignatureFrom(authority) == nil })
 }
 
+// IsTrustedBy reports whether the PEM file at path has this authority.
+func (a *Authority) IsTrustedBy(path string) bool { return IsIssuedBy(a.certificate.Leaf, path) }
+
 func checkName(kind, name string) error {
 	if name == "" || !utf8.ValidString(name) || strings.ContainsAny(name, `/\`) || strings.ContainsFunc(name, unicode.IsControl) {
 		return fmt.Errorf("%s name %q must be non-empty UTF-8 without slashes or control characters", kind, name)

@@ -55,7 +55,7 @@ func (c *Credentials) Reload() error {
 	if err != nil {
 		return fmt.Errorf("read the certificate authority: %w", err)
 	}
-	certificate, err := tls.LoadX509KeyPair(c.certFile, c.keyFile)
+	certificate, err := pemfile.LoadKeyPair(c.certFile, c.keyFile)
 	if err != nil {
 		return fmt.Errorf("load certificate %s with key %s: %w", c.certFile, c.keyFile, err)
 	}

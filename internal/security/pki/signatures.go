@@ -16,6 +16,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/security/pemfile"
 )
 
 // Authority is a certificate authority with its private key.
@@ -24,7 +25,7 @@ type Authority struct{ certificate tls.Certificate }
 // LoadAuthority reads ca.crt and ca.key from directory.
 func LoadAuthority(directory string) (*Authority, error) {
 	prefix := filepath.Join(directory, authorityName)
-	certificate, err := tls.LoadX509KeyPair(prefix+".crt", prefix+".key")
+	certificate, err := pemfile.LoadKeyPair(prefix+".crt", prefix+".key")
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority: %w", err)
 	}

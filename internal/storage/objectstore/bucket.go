@@ -36,6 +36,11 @@ type bucket struct {
 	name, prefix string
 }
 
+// EnvironmentError refuses a URL that is valid in a process with further environment variables.
+type EnvironmentError string
+
+func (e EnvironmentError) Error() string { return string(e) }
+
 // openBucket takes s3://BUCKET/PREFIX?region=REGION&endpoint=URL&use_path_style=BOOLEAN.
 func openBucket(ctx context.Context, parsed *url.URL, requests *transport) (*bucket, error) {
 	query, err := url.ParseQuery(parsed.RawQuery)
@@ -58,14 +63,14 @@ func openBucket(ctx context.Context, parsed *url.URL, requests *transport) (*buc
 		return nil, errors.New("the URL names no bucket, as s3://BUCKET/PREFIX does")
 	case len(prefix) > maxPrefixBytes:
 		return nil, fmt.Errorf("the prefix of the URL has %d bytes, and the limit is %d", len(prefix), maxPrefixBytes)
-	case !credentials.HasKeys():
-		return nil, errors.New("an s3:// URL needs the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-	case endpoint == "" && region == "":
-		return nil, errors.New("an s3:// URL needs the parameter region or endpoint")
 	case endpoint != "" && !strings.HasPrefix(endpoint, "http://") && !strings.HasPrefix(endpoint, "https://"):
 		return nil, fmt.Errorf("the endpoint is %.100q, and must start with https:// or http://", endpoint)
 	case pathStyle != "" && pathStyle != "true" && pathStyle != "false":
 		return nil, fmt.Errorf("the parameter use_path_style is %.32q, and must be true or false", pathStyle)
+	case !credentials.HasKeys():
+		return nil, EnvironmentError("an s3:// URL needs the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	case endpoint == "" && region == "":
+		return nil, EnvironmentError("an s3:// URL needs the parameter region or endpoint")
 	case prefix != "":
 		prefix += "/"
 	}
