@@ -374,7 +374,7 @@ These other checks passed on the first and on the last code:
 | 40 | A read is sometimes refused only after 7.5 s, where I10 promises 5 s. One of the two cases on the last code had no overload. | **Open.** The cause is unknown. |
 | 41 | The cancellation of a site's drain succeeded, but left one of two nodes draining. The node that took it had just started on an empty disk, and probably knew only itself. Two runs of seed 130 (`--overload`, 4 sites of 2 nodes) ended so. | Reproduced in the testbed. Since `906c636`, which this round did not check, a node refuses drain commands until it has joined. |
 | 42 | Once a window without `known_seq` is trimmed, a reused `client_seq` with other bytes gets the first edit's ack instead of `client_seq_reused`. The new bytes are not stored. | Since `e9a6cc9`, which no audit ran on, it gets `already_applied`. The first release's Go library still repeats 8 small edits in such a window. With edits of 300 kB it needs several requests, and its session ends with that error. |
-| 43 | A deletion got 204, although it began after another request had been told that the document was deleted. The HTTP API promises 410. The document stayed deleted. | **Open.** The likely cause is the older rule of `ResolveRetry`, which takes `deleted` after an abandoned attempt for a success. |
+| 43 | A deletion got 204, although it began after another request had been told that the document was deleted. The HTTP API promises 410. The document stayed deleted. | [Fixed](../bugs/deletion-and-creation-answers.md): the tombstone names its request. `TestRepeatedAttemptClaimsNoEffectOfAnotherRequest` covers it. |
 
 ### Tests that changed after `b45131c`
 

@@ -76,10 +76,21 @@ func testFullYjsDocument(t *testing.T, cluster *launcher.Cluster) {
 		deletion = append(deletion, yjstest.Encode(2*index, 1)...)
 	}
 	full := mergeUpdates(text, encodeInsertion(2, strings.Repeat("x", protocol.MaxDocumentBytes-300)))
-	node := cluster.Nodes()[0]
-	requireReply(t, node, "PATCH /yjs/full", full, 200, `{"seq": 1}`)
-	requireReply(t, node, "PATCH /yjs/full", encodeInsertion(3, strings.Repeat("y", 1000)), 413, `{"code": "document_too_large"}`)
-	requireReply(t, node, "PATCH /yjs/full", string(deletion), 200, `{"seq": 2}`)
+	requirePatch := func(update string, expectedStatus int, field string, expected any) {
+		t.Helper()
+		for attemptCount := 1; ; attemptCount++ {
+			// A loaded machine needs more than one deadline for 128 MiB.
+			actual := sendRequest(t, cluster.Nodes()[0], "PATCH /yjs/full", update)
+			if actual.fields["code"] != "in_progress" || attemptCount == 20 {
+				require.Equal(t, expectedStatus, actual.StatusCode, "%v", actual.fields)
+				require.EqualValues(t, expected, actual.fields[field])
+				return
+			}
+		}
+	}
+	requirePatch(full, 200, "seq", 1)
+	requirePatch(encodeInsertion(3, strings.Repeat("y", 1000)), 413, "code", "document_too_large")
+	requirePatch(string(deletion), 200, "seq", 2)
 }
 
 func testPatchClientID(t *testing.T, cluster *launcher.Cluster) {
