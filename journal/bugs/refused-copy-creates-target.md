@@ -9,7 +9,7 @@
 **Fix.** An attempt reserves the target, checks the source again, and then writes. A repetition that the source refuses aborts the reservation first, or answers 200 if the copy has finished.
 A read of a reserved ID gets 404. See [the decision](../decisions/copy-reservations.md). It needs cluster version 6.
 
-**Cost.** One more commit at the target and one more read of the source. A refusal asks the target's home shard, and so is retryable while that is down.
+**Cost.** One more commit at the target and one more read of the source. On three emulated sites and a loaded machine, in three alternating runs, the median copy of one edit took 66 to 84 ms instead of 53 to 63, and that of 16 MiB 373 to 573 ms instead of 373 to 548. A refusal asks the target's home shard, and so is retryable while that is down.
 
 **Tests.** `TestCopyHasNoEffectAfterItsRepetitionIsRefused`, `TestAbortedCopyExcludesAnAttemptThatSharesItsReservation`.
 
