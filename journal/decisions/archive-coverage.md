@@ -32,4 +32,4 @@ The medians differ by 8%, which is within the spread. 100,000 documents were not
 ## Tests
 
 `TestArchiveMatchesItsModel` keeps the true state of a document at every seq and time, through large edits and snapshots, copies, fills, moves, restarts, revivals, an emptied bucket, the expiry and a deletion. It then removes, truncates or misplaces one object.
-Its first 60 seeds found that a read at a time failed if the document's oldest snapshot was written again at the same seq. It has no second cluster and no change of the archivers, which only scripted tests cover.
+Its first 60 seeds found that a read at a time failed if the document's oldest snapshot was written again at the same seq. Seed 295 found that a later document was restored empty if a gap followed its empty first upload. It has no second cluster and no change of the archivers, which only scripted tests cover.

@@ -160,10 +160,9 @@ func (t *timeline) hasStarted(timeMs int64, previous *timeline) (bool, error) {
 	}
 	// Before its first change, a document is known to exist only from an upload without one.
 	isUploaded := slices.ContainsFunc(t.segments, func(segment *wire.ObjectName) bool { return 0 < segment.TimeMs && segment.TimeMs <= timeMs })
-	if next == nil {
-		return isUploaded || !t.isComplete(t.chain.findRun(object.FirstLogIndex)), nil
-	}
-	return isUploaded || t.chain.resolveRange(object.FirstLogIndex, next.Entry.Index) == nil, nil
+	start := t.chain.findRun(object.FirstLogIndex)
+	isLater := t.isComplete(start) || slices.ContainsFunc(start, func(segment *wire.ObjectName) bool { return segment.TimeMs > timeMs })
+	return isUploaded || !isLater, nil
 }
 
 // followsHistory is hasStarted for a timeMs after the last change of previous. last and next are the results of findChanges.

@@ -293,3 +293,19 @@ func TestUndoSkipsTheTargetOfAnUnfinishedCopy(t *testing.T) {
 	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Restore{Restore: reservation}}).Error)
 	require.Contains(t, strings.Join(c.restoreArchive(c.Objects, c.markTime(), "undo/"), ""), "it did not exist at that time")
 }
+
+func TestRestoreSkipsALaterDocumentWhoseEmptyUploadPrecedesAGap(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	beforeMs := c.markTime()
+	c.createEmptyDocument()
+	for seq := uint64(1); seq <= 2; seq++ {
+		c.flushArchive()
+		c.appendEdits(0, seq, "a")
+	}
+	c.flushArchive()
+	require.NoError(t, c.Objects.DeleteObjects(slices.DeleteFunc(listDocumentKeys(c.Objects), func(key string) bool {
+		_, name := object.ParseKey(key)
+		return name.LastSeq != 1
+	})))
+	require.Contains(t, strings.Join(c.restoreArchive(c.Objects, beforeMs, "undo/"), ""), "it did not exist at that time")
+}
