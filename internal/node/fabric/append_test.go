@@ -413,7 +413,9 @@ func TestLargeAppendsDoNotEndAReservation(t *testing.T) {
 	owner := c.listRankedReplicas()[0]
 	for index := range 4 {
 		large := &wire.Append{ClientId: fmt.Sprint("large", index), FirstClientSeq: 1, Edits: [][]byte{make([]byte, 3<<20)}}
-		owner.Do(func() { getFabric(owner).Service().Submit(documentID, newAppendRequest(large), func(*wire.Response) {}) })
+		owner.Do(func() {
+			getFabric(owner).Service().Submit(documentID, newAppendRequest(large), func(*wire.Response) {})
+		})
 	}
 	c.RunFor(time.Second)
 	require.Nil(t, submitConditional(2))
