@@ -24,7 +24,7 @@ const (
 )
 
 // stopBlockers counts the groups that a stop would interrupt.
-type stopBlockers struct{ ownedGroups, atRiskGroups int }
+type stopBlockers struct{ ownedGroups, atRiskGroups, movingGroups int }
 
 // stopGracefully hands over ownership, waits until stopping is safe, sends the clients elsewhere,
 // and leaves a stop token.
@@ -66,7 +66,7 @@ func (n *node) waitUntilSafeToStop() {
 		blockers, err := eventloop.Call(ctx, n.loop, n.countStopBlockers)
 		if err != nil {
 			n.logger.Warn("stop_timeout passed before stopping was safe",
-				"owned_groups", last.ownedGroups, "at_risk_groups", last.atRiskGroups)
+				"owned_groups", last.ownedGroups, "at_risk_groups", last.atRiskGroups, "moving_groups", last.movingGroups)
 			return
 		}
 		last = blockers
@@ -84,5 +84,7 @@ func (n *node) countStopBlockers(done func(stopBlockers)) {
 		done(stopBlockers{ownedGroups: count})
 		return
 	}
-	n.fabric.TakeCensus(func(census repair.Census) { done(stopBlockers{countOwnedGroups(), census.AtRiskGroups}) })
+	n.fabric.TakeCensus(func(census repair.Census) {
+		done(stopBlockers{countOwnedGroups(), census.AtRiskGroups, census.MovingGroups})
+	})
 }

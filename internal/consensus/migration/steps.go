@@ -42,7 +42,7 @@ func (m *Migrator) HandleOwnerChange(replica *replication.Replica) {
 }
 
 // promoteLearners enters the joint configuration when the learners are ready. It abandons the move as
-// soon as a learner is unavailable, because a voter that restarts needs that learner's answer (I8).
+// soon as a learner is unavailable or stopping, because a voter that restarts needs that learner's answer (I8).
 func (m *Migrator) promoteLearners(replica *replication.Replica, own *move) {
 	if m.isBlockingWaiter(replica) {
 		replica.ProposeConfiguration(removeNonVoters, nil)
@@ -54,7 +54,8 @@ func (m *Migrator) promoteLearners(replica *replication.Replica, own *move) {
 			continue
 		}
 		status := replica.MemberStatus(member.ReplicaId)
-		if status.IsDraining || status.IsLost || !status.Peer.IsAvailable() || isNodeOccupied(replica, member) || own.isObsolete() {
+		if status.IsDraining || status.IsLost || !status.Peer.IsAvailable() || status.Peer.IsStopping() ||
+			isNodeOccupied(replica, member) || own.isObsolete() {
 			replica.ProposeConfiguration(removeNonVoters, nil)
 			return
 		}

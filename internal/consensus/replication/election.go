@@ -127,10 +127,11 @@ func (e *election) continueAttempt() {
 }
 
 // shouldAvoidOwnership reports whether this node is stopping or has a stalled disk, and the other
-// voters can commit without it.
+// voters can commit without it. If they are all stopping too, some owner must first end the group's move.
 func (e *election) shouldAvoidOwnership() bool {
 	r := e.replica
-	return (r.engine.isStopping || r.engine.links.IsDiskStalled()) && r.endpoints.hasQuorum((*endpoint).canTakeOwnership)
+	return (r.engine.isStopping || r.engine.links.IsDiskStalled()) && r.endpoints.hasQuorum((*endpoint).canTakeOwnership) &&
+		!r.mustEndMoveBeforeStop()
 }
 
 // findExpectedOwner returns the other, healthy replica that should campaign first, or nil. A group has no

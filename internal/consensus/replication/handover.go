@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
+	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 const (
@@ -39,12 +41,8 @@ func (r *Replica) shouldHandOver() bool {
 		return false
 	}
 	isCurrent := r.MemberStatus(successor.replicaID).IsCurrent
-	if l := r.leadership; !isCurrent && !l.handOverTimer.IsPending() {
-		l.handOverTimer = r.engine.env.Clock.AfterFunc(handOverRetryDelay, func() {
-			if l.isCurrent() {
-				l.markChanged()
-			}
-		})
+	if !isCurrent {
+		r.leadership.retryHandOver(handOverRetryDelay)
 	}
 	return isCurrent
 }
@@ -54,15 +52,46 @@ func (r *Replica) shouldHandOver() bool {
 func (r *Replica) tryHandOver() bool {
 	successorID := r.chooseSuccessor()
 	if successor := r.endpoints.findByID(successorID); r.engine.isStopping && successor != nil && successor.peer.IsStopping() {
-		if slices.ContainsFunc(r.endpoints, func(member endpoint) bool {
-			return member.isVoter && member.canTakeOwnership() && !member.peer.IsStopping()
-		}) {
+		if r.hasRemainingSuccessor() {
 			return false
 		}
+		// No later owner would tell the voters that the last configuration has committed.
+		if slices.ContainsFunc(r.endpoints, func(member endpoint) bool {
+			return member.isVoter && member.canTakeOwnership() && r.MemberStatus(member.replicaID).MatchIndex < r.Configuration().Index
+		}) {
+			r.leadership.retryHandOver(busyGracePeriod)
+			return false
+		}
+		r.sender.broadcastHeartbeat()
 		successorID = 0
 	}
 	r.HandOver(successorID)
 	return true
+}
+
+// hasRemainingSuccessor reports whether another voter can take the ownership, and is not stopping.
+func (r *Replica) hasRemainingSuccessor() bool {
+	return slices.ContainsFunc(r.endpoints, func(member endpoint) bool {
+		return member.isVoter && member.canTakeOwnership() && !member.peer.IsStopping()
+	})
+}
+
+// mustEndMoveBeforeStop reports whether all voters are stopping during a change of the configuration. Each would then need
+// the answer of every member at its next start, and one node that stays down would block the group (rule 13).
+func (r *Replica) mustEndMoveBeforeStop() bool {
+	return r.engine.isStopping && !r.hasRemainingSuccessor() &&
+		(location.IsMoving(r.Configuration()) || slices.ContainsFunc(r.log.Unapplied(), (*wire.Entry).GetIsConfiguration))
+}
+
+// retryHandOver has the owner evaluate shouldHandOver again, unless that is scheduled already.
+func (l *leadership) retryHandOver(delay time.Duration) {
+	if !l.handOverTimer.IsPending() {
+		l.handOverTimer = l.replica.engine.env.Clock.AfterFunc(delay, func() {
+			if l.isCurrent() {
+				l.markChanged()
+			}
+		})
+	}
 }
 
 // handleHealthChange reacts to a member that has become reachable or unreachable.

@@ -18,6 +18,8 @@ type Census struct {
 	BlockedReplicas int
 	// AtRiskGroups would be unavailable, or refuse more writes, while or after this node restarts.
 	AtRiskGroups int
+	// MovingGroups have a move that their voters, which are all stopping, can still end.
+	MovingGroups int
 	// CoVoters holds, by name, the other nodes whose voters were counted as available.
 	CoVoters        map[string]CoVoter
 	cutLinksVersion uint64
@@ -109,6 +111,22 @@ func (r *Repairer) hasImpairedMember(key string, configuration *wire.Configurati
 	return slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool { return r.assessMember(key, member) < memberHealthy })
 }
 
+// canEndMoveBeforeStop reports whether the replica with state is a voter of a moving group whose available voters are a quorum, and all stopping.
+func (r *Repairer) canEndMoveBeforeStop(state *wire.ReplicaState) bool {
+	configuration := state.Record.Configuration
+	if !r.Engine.IsStopping() || !location.IsMoving(configuration) || r.Engine.Catalog().IsRecovering(state) {
+		return false
+	}
+	isAvailable := func(member *wire.Member) bool {
+		return location.IsVoter(member) && r.Links.GetPeer(member.Node).IsAvailable()
+	}
+	return location.HasQuorum(configuration, isAvailable) &&
+		slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool { return member.ReplicaId == state.ReplicaId && location.IsVoter(member) }) &&
+		!slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool {
+			return isAvailable(member) && !r.Links.GetPeer(member.Node).IsStopping()
+		})
+}
+
 // VisitReplica implements catalog.SweepHandler.
 func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	defer done()
@@ -149,6 +167,11 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	}
 	if !r.Recovery.HasConnectedQuorum(configuration, isOtherServing) || r.needsOwnSpace(key, configuration, state.ReplicaId, isOtherServing) {
 		c.census.AtRiskGroups++
+	}
+	if r.canEndMoveBeforeStop(state) {
+		c.census.MovingGroups++
+		// The group may be closed, or its last owner may have left.
+		r.Engine.Wake(key, state, state.Record, func(*wire.Member) bool { return false }, func() {})
 	}
 	r.addToInventory(&c.census.Inventory, key, state)
 	// A recovering replica has not compared itself with any other yet.

@@ -1,0 +1,101 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/placement/repair"
+)
+
+var moveSteps = []string{stepAddLearners, stepEnterJoint, stepLeaveJoint, stepRemoveLearners}
+
+func TestStopOfAllNodesEndsTheMoveOfAHomeShard(t *testing.T) {
+	for _, step := range moveSteps {
+		t.Run(step, func(t *testing.T) {
+			s := newScript(t)
+			voters := s.listShardVoters()
+			s.startShardMove(s.loadShardOwner(), append(slices.Clone(voters[:4]), s.getNode("G"))...)
+			s.runUntilStep(step, anySite, anySite)
+			s.stopAllNodes(false)
+			s.startAllExcept(voters[2])
+			s.writeAt("A")
+			s.healAndVerify()
+		})
+	}
+}
+
+func TestStopOfAllNodesEndsTheMoveOfADocument(t *testing.T) {
+	for _, step := range moveSteps {
+		t.Run(step, func(t *testing.T) {
+			s := newScript(t)
+			s.startMove("A", "DEF")
+			s.runUntilStep(step, anySite, anySite)
+			s.stopAllNodes(false)
+			s.startAllExcept(s.getNode("E"))
+			s.writeAt("A")
+			s.healAndVerify()
+		})
+	}
+}
+
+func TestStopOfAllNodesAbandonsAMoveThatWaitsForTheHomeShard(t *testing.T) {
+	s := newScript(t)
+	heal := s.dropStep(stepPublish, anySite, anySite)
+	s.startMove("A", "ABD")
+	s.runFor(3 * time.Second)
+	require.Equal(t, "ABCD", s.getMemberSites())
+	s.stopAllNodes(false)
+	heal()
+	s.startAllExcept(s.getNode("D"))
+	s.writeAt("A")
+	s.healAndVerify()
+}
+
+func TestStoppingVoterWaitsForTheEndOfAMoveOnlyIfAllVotersAreStopping(t *testing.T) {
+	s := newScript(t)
+	countMovingGroups := func() int {
+		var census *repair.Census
+		s.getNode("B").Do(func() { getFabric(s.getNode("B")).TakeCensus(func(taken repair.Census) { census = &taken }) })
+		s.runUntil(func() bool { return census != nil })
+		return census.MovingGroups
+	}
+	s.dropStep(stepPublish, anySite, anySite)
+	heal := s.dropStep(stepRemoveLearners, anySite, anySite)
+	s.startMove("A", "ABD")
+	s.runFor(time.Second)
+	handOver(s.getNode("B"))
+	require.Zero(t, countMovingGroups())
+
+	for _, node := range s.Nodes() {
+		handOver(node)
+	}
+	s.runFor(100 * time.Millisecond)
+	require.Equal(t, 1, countMovingGroups())
+	heal()
+	for _, node := range s.getNodes("BC") {
+		s.getNode("A").ResetConnections(node) // The owner repeats the dropped entry.
+	}
+	s.runFor(3 * time.Second)
+	require.Zero(t, countMovingGroups())
+	require.Equal(t, "ABC", s.getMemberSites())
+}
+
+func TestDocumentServesAfterAStopOfFourFailureDomainsWithoutOneNode(t *testing.T) {
+	s := newScript(t, useFourDomains)
+	absent := s.getNode("D")
+	require.Contains(t, s.listShardVoters(), absent)
+	s.stopAllNodes(false)
+	s.startAllExcept(absent)
+	isAcknowledged := s.startWrite("A")
+	s.runFor(15 * time.Second)
+	var symptom error
+	if !isAcknowledged() {
+		symptom = errors.New("the document is unavailable, although it has no replica on the absent node")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
