@@ -27,8 +27,8 @@ of the stopped node must have queried one of them, because it accepts lost voter
 
 A home shard of three voters, as in a cluster of three failure domains, has one holder while a site is down. The model finds an obsolete owner in 9 steps there.
 The only remedy is to wait for the third voter, so any restart during the outage of a site would stop the whole cluster until that site returns or is removed. The removed node and the copy are
-a majority of a former set of voters, which the fault model already excludes, so 0.4.0 kept this clause of the bound.
-0.4.1 [waits instead](../bugs/small-home-shard-has-two-owners.md).
+a majority of a former set of voters, which the fault model already excludes, so this clause of the bound stays.
+For 0.4.1 that remedy was [built and taken back](../bugs/small-home-shard-has-two-owners.md).
 
 ## Cost
 

@@ -172,9 +172,17 @@ func (m *model) emitDiskFaults(s *state, subject int) {
 			}
 		}
 	}
-	if n.stoppedCopy.token != 0 {
+	if n.stoppedCopy.token != 0 && m.isWithinTokenBound(s, &n.stoppedCopy) {
 		emitRollback("FAULT: %n restarts from a copy of its disk with the token, whose log ends at %e", n.stoppedCopy)
 	}
+}
+
+// isWithinTokenBound is false if restored is of a home shard with three voters, and all holders of its token,
+// among its members, are fenced nodes. It then sees exactly what a planned restart during an outage shows.
+func (m *model) isWithinTokenBound(s *state, restored *disk) bool {
+	holders := restored.tokenHolders & s.entries[restored.applied].members
+	hasThreeShardVoters := m.isShard && s.entries[restored.applied].oldVoters.countNodes() <= 3
+	return !hasThreeShardVoters || m.exceedsTokenBound || holders == 0 || holders&^m.listFencedNodes(s) != 0
 }
 
 // emitRemovals removes subject from the cluster, drained or not. From then on any survey counts it as

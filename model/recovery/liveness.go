@@ -107,10 +107,7 @@ func (m *model) checkLiveness(s *state) violation {
 					return blockedInRegion
 				}
 			}
-			// One voter is down while another one has a planned restart, for which a home shard needs two holders.
-			if m.isShard && (current.oldVoters&survivors&^makeSingleton(restarted)).countNodes() < 2 {
-				continue
-			}
+			// One voter is down while another one has a planned restart.
 			m.scratch = *s
 			m.performCleanStop(&m.scratch, restarted, survivors&^makeSingleton(restarted))
 			if !m.canBecomeWritable(&m.scratch, survivors, true) {

@@ -30,6 +30,9 @@ type rules struct {
 	// usesFingerprints: a replica that equals all other voters recovers without a write. The others each break one clause of that.
 	usesFingerprints, omitsTermInFingerprint, trustsEqualAnswers, resumesAfterEqualAnswers bool
 
+	// needsTwoShardHolders is a stricter rule 7, which the fabric does not use: journal/bugs/small-home-shard-has-two-owners.md.
+	needsTwoShardHolders bool
+
 	// Each of these breaks one clause of rule 17, which applies in a scope that numbers the boots.
 	omitsStopRegistration, tokenOmitsRegistration, omitsBootConfirmation, resumesSmallShards, ignoresUnseenToken bool
 	trustsIntactNonHolders                                                                                       bool
@@ -46,7 +49,7 @@ type rules struct {
 	readsHomeShardFirst, rejectsLostAnswers, acceptsQuorumOfAnswers                           bool
 	omitsMinimum, omitsSpentVote, gossipsAppliedIndex, omitsShardIndexInAnswers               bool
 	acceptsAnyTokenHolder, acceptsRecoveringHolder                                            bool
-	trustsTokenHolders, omitsJoiningHolders, trustsSoleShardHolder                            bool
+	trustsTokenHolders, omitsJoiningHolders                                                   bool
 	omitsStoredQuorum, omitsNewestQuorum                                                      bool
 	omitsTokenBinding, issuesTokenBeforeRecovery                                              bool
 	omitsSoleVoterRead, acceptsNoTokenHolder, keepsStoredToken, countsRejoinedHolders         bool
@@ -120,8 +123,9 @@ type scope struct {
 	keepsRemovedRunning bool
 	// allowsForeignHolders leaves tokens with nodes outside the group too, as the node's other groups do.
 	allowsForeignHolders, allowsIntents bool
+	// exceedsTokenBound restores a stopped disk of a home shard of three although only fenced processes hold its token.
 	// exemptsEarlyRemoval does not count a node that was removed before a move, even if it took part in it.
-	exemptsEarlyRemoval bool
+	exceedsTokenBound, exemptsEarlyRemoval bool
 	// startsInFirstRelease begins with the moves of the first release, and allows one upgrade unless postponesUpgrade is set.
 	startsInFirstRelease, postponesUpgrade bool
 	// offersTokensEarly lets a node keep working between giving out its token and halting.

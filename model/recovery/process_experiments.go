@@ -111,11 +111,12 @@ func listProcessExperiments() (experiments []experiment) {
 	}
 	shardSearch := addSearch("final, removed token holders of a home shard run", removedShardHoldersScope, "", keepRules, removedShardHoldersPrefix...)
 	shardSearch.checksOnlySafety, shardSearch.isLong = true, true
-	for index, faults := range []string{"removals=1 removed-runs", "cloned=C clones=1"} {
-		scopeText, prefix := "ABC>ABD shard "+faults+tokenScope, [][]string{removedHolderPrefix, clonedHolderPrefix}[index]
-		addSearch("ablation: rule 7, one holder suffices for a home shard", scopeText, obsoleteOwner, func(r *rules) { r.trustsSoleShardHolder = true }, prefix...)
-		addSearch("final, the only token holder of a home shard is fenced and runs", scopeText, "", keepRules, prefix...)
-	}
+	addSearch("beyond the bound: a removed token holder of a home shard of three runs", "ABC>ABD shard removals=1 removed-runs exceed-token-bound"+tokenScope,
+		obsoleteOwner, keepRules, removedHolderPrefix...)
+	requireTwoHolders := func(r *rules) { r.needsTwoShardHolders = true }
+	addSearch("rejected: two holders for a home shard, safety", "ABC>ABD shard removals=1 removed-runs exceed-token-bound"+tokenScope,
+		"", requireTwoHolders, removedHolderPrefix...).checksOnlySafety = true
+	addSearch("rejected: two holders for a home shard, liveness", "ABC shard stops=1", blockedAfterStop, requireTwoHolders)
 	addSearch("beyond the bound: an old disk while a removed voter runs", "ABC one-survivor terms=1 removals=1 removed-runs rollbacks=1", obsoleteOwner, keepRules)
 	addSearch("beyond the bound: a removed node takes part in a shard's move", "ABC>ABD shard removals=1 removed-runs rollbacks=1 no-crashes exceed-removal-bound", obsoleteOwner, keepRules)
 

@@ -183,9 +183,9 @@ func (m *model) canResumeByToken(s *state, asker int) bool {
 		unconfirmed |= newest.members &^ s.listTokenHolders(asker) &^ makeSingleton(asker)
 	}
 	switch {
-	case m.isShard:
-		return (s.listTokenHolders(asker)&s.entries[s.nodes[asker].applied].oldVoters).countNodes() >= 2 || m.trustsSoleShardHolder
-	case unconfirmed == 0 || m.trustsTokenHolders:
+	case m.isShard && m.needsTwoShardHolders:
+		return (s.listTokenHolders(asker) & s.entries[s.nodes[asker].applied].oldVoters).countNodes() >= 2
+	case unconfirmed == 0 || m.isShard || m.trustsTokenHolders:
 		return true
 	case !m.isHomeReachable || m.mayHaveMissedMoveEnd(s, asker):
 		return false

@@ -14,9 +14,6 @@ import (
 // stopTokenTimeout bounds the wait for a peer that is slow but not suspected.
 const stopTokenTimeout = 2 * time.Second
 
-// minShardHolderCount voters of a home shard must hold a token (rule 7).
-const minShardHolderCount = 2
-
 var cleanStopKey = disk.TableNode.Key("clean-stop")
 
 // DistributeStopToken leaves a new token with the members of this node's groups (rule 6). The caller
@@ -78,16 +75,6 @@ func (l *lastStop) isHolder(member *wire.Member) bool {
 	return found
 }
 
-// countVotingHolders omits the members that are joining configuration or have left its voters.
-func (l *lastStop) countVotingHolders(configuration *wire.Configuration) (holderCount int) {
-	for _, member := range configuration.Members {
-		if (member.Role == wire.Role_ROLE_VOTER || member.Role == wire.Role_ROLE_OUTGOING) && l.isHolder(member) {
-			holderCount++
-		}
-	}
-	return holderCount
-}
-
 // isConfirmed reports whether the holders in answers know of no boot that has used the replica with state
 // since the stop. Such a boot had to query every holder, which would now refuse the token. The quorums
 // show that the group has not moved on to members that could have let it recover without the holders.
@@ -125,11 +112,8 @@ func (l *lastStop) evaluateToken(key string, state *wire.ReplicaState, newest *w
 		return resumeRefused
 	}
 	// A later boot of a home shard's replica accepts lost voters in one failure domain only (rule 5), so it has queried one
-	// of two holders. A home shard has no other group to read, so a single holder never suffices.
+	// of two holders. A single holder and the old disk are a majority of three voters, which is beyond the fault model.
 	if location.IsShardKey(key) {
-		if l.countVotingHolders(state.Record.Configuration) < minShardHolderCount {
-			return resumeRefused
-		}
 		return resumeAllowed
 	}
 	var hasUnconfirmedMember, hasUnconfirmedOldVoter, hasUnawareJoiner bool

@@ -63,18 +63,15 @@ func TestTokenVerdict(t *testing.T) {
 		storedCount int
 		expected    resumeVerdict
 	}{
-		"all members are intact":                    {document, "VVV", 3, resumeAllowed},
-		"a voter is silent":                         {document, "VVv", 3, resumeNeedsHomeShard},
-		"a retired voter is silent":                 {document, "VVVr", 4, resumeNeedsHomeShard},
-		"an incoming voter is silent":               {document, "VVOi", 4, resumeNeedsHomeShard},
-		"a silent voter and a learner that holds":   {document, "VVvL", 4, resumeNeedsHomeShard},
-		"a silent voter and an unknown learner":     {document, "VVvL", 3, resumeRefused},
-		"a silent voter and a silent learner":       {document, "VVvl", 4, resumeRefused},
-		"two silent voters of a home shard":         {shard, "VVVvv", 5, resumeAllowed},
-		"no silent voter of a home shard of three":  {shard, "VVV", 3, resumeAllowed},
-		"a silent voter of a home shard of three":   {shard, "VVv", 3, resumeRefused},
-		"a learner as a home shard's second holder": {shard, "VVvL", 4, resumeRefused},
-		"three silent voters of a home shard":       {shard, "VVvvv", 5, resumeRefused},
+		"all members are intact":                  {document, "VVV", 3, resumeAllowed},
+		"a voter is silent":                       {document, "VVv", 3, resumeNeedsHomeShard},
+		"a retired voter is silent":               {document, "VVVr", 4, resumeNeedsHomeShard},
+		"an incoming voter is silent":             {document, "VVOi", 4, resumeNeedsHomeShard},
+		"a silent voter and a learner that holds": {document, "VVvL", 4, resumeNeedsHomeShard},
+		"a silent voter and an unknown learner":   {document, "VVvL", 3, resumeRefused},
+		"a silent voter and a silent learner":     {document, "VVvl", 4, resumeRefused},
+		"two silent voters of a home shard":       {shard, "VVVvv", 5, resumeAllowed},
+		"three silent voters of a home shard":     {shard, "VVvvv", 5, resumeRefused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const nodeNames = "ABCDEF"

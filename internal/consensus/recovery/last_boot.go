@@ -39,7 +39,7 @@ func (l *lastStop) evaluateLastBoot(key string, state *wire.ReplicaState, answer
 	case !location.IsShardKey(key):
 		return resumeNeedsHomeShard
 	// A home shard has no other group at which to register, and two of its former voters may have old disks.
-	case len(configuration.Members) < minShardVoterCount || hasUsableToken && confirmingHolderCount < minShardHolderCount:
+	case len(configuration.Members) < minShardVoterCount || hasUsableToken && confirmingHolderCount < 2:
 		return resumeRefused
 	default:
 		return resumeAllowed

@@ -2,12 +2,14 @@ package invariant
 
 import (
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -84,9 +86,43 @@ func (b *bootHistory) hasKeptPromises(key string, replica *replicaHistory) bool 
 		state.Term == promise.Term && replication.HasStoredEntry(b.written, state, raft.Position{Index: promise.Index})
 }
 
-// noteStopToken runs at the start of a boot.
+// noteStopToken applies the last clause of the fault bound at the start of a boot: no copy of a cleanly
+// stopped disk starts while all token holders of a home shard of three are removed or duplicated but still run.
 func (b *bootHistory) noteStopToken() {
-	if stored, found := b.written.Get(cleanStopKey); found {
-		b.stoppedBootID = disk.Decode[wire.CleanStop](stored).BootId
+	stored, found := b.written.Get(cleanStopKey)
+	if !found {
+		return
 	}
+	m, stop := b.monitor, disk.Decode[wire.CleanStop](stored)
+	b.stoppedBootID = stop.BootId
+	if !slices.Contains(m.presentedTokens, stop.Token) {
+		m.presentedTokens = append(m.presentedTokens, stop.Token)
+		return
+	}
+	for key := range m.groups {
+		configuration := ReadState(b.written, key).GetRecord().GetConfiguration()
+		if !location.IsShardKey(key) || configuration == nil || countEarlierVoters(configuration) > location.MinVoterCount {
+			continue
+		}
+		var holderCount, fencedCount int
+		for _, member := range configuration.Members {
+			if holder := m.nodes[member.Node.Name]; slices.Contains(stop.Holders, member.Node.Name) {
+				holderCount++
+				if len(holder.machines) > 1 || holder.isDeclaredLost && len(holder.machines) > 0 {
+					fencedCount++
+				}
+			}
+		}
+		m.hasExceededTokenBound = m.hasExceededTokenBound || holderCount > 0 && fencedCount == holderCount
+	}
+	m.OnBoundChange()
+}
+
+func countEarlierVoters(configuration *wire.Configuration) (count int) {
+	for _, member := range configuration.Members {
+		if member.Role == wire.Role_ROLE_VOTER || member.Role == wire.Role_ROLE_OUTGOING {
+			count++
+		}
+	}
+	return count
 }

@@ -27,7 +27,7 @@ func (m *Monitor) IsWithinFaultBound(planned Losses) bool {
 			return false
 		}
 	}
-	return true
+	return !m.hasExceededTokenBound
 }
 
 func (m *Monitor) isGroupWithinBound(group *Group, planned Losses) bool {

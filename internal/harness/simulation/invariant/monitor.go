@@ -37,6 +37,9 @@ type Monitor struct {
 	bootLossCounts map[uint64]int
 	// stopBootNumbers holds, by the ID of a boot that has stopped cleanly, the number of the last boot that had started by then.
 	stopBootNumbers map[uint64]int
+	// presentedTokens holds the clean-stop tokens with which a boot has started.
+	presentedTokens       []uint64
+	hasExceededTokenBound bool
 }
 
 // nodeHistory is the history of one name.
