@@ -109,6 +109,33 @@ func TestHocuspocusAckThatMayCrossAResetIsTheLastOfItsSocket(t *testing.T) {
 	}
 }
 
+func TestRepeatedHocuspocusHandshakeRequestsNoReceivedUpdateAndWaitsForItsStorage(t *testing.T) {
+	for _, isHeld := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isHeld=%t", isHeld), func(t *testing.T) {
+			f := startFixture(t, gateway.Config{})
+			f.postEdits(encodeInsertion(1, 0, "stored"))
+			f.failAppends(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, false)
+			p, update := f.dialProvider(), encodeInsertion(2, 0, "paste")
+			p.sendMessage(yjs.MessageSyncStep1, yjs.StateVector{1: 6}.Encode())
+			p.waitFor(yjs.MessageSyncStep1)
+			if isHeld {
+				p.sendMessage(yjs.MessageUpdate, update)
+			} else {
+				p.sendMessage(yjs.MessageSyncStep2, update)
+			}
+			vector := yjs.StateVector{1: 6, 2: 5}.Encode()
+			p.sendMessage(yjs.MessageSyncStep1, vector)
+			p.sendMessage(yjs.MessageSyncStep2, emptyUpdate)
+			messages := p.waitUntilRead()
+			require.Contains(t, messages, encodeHocuspocus(documentID, yjs.MessageSyncStep1, vector))
+			require.NotContains(t, messages, p.encodeAck())
+			f.service.SetInterceptor(nil)
+			p.waitFor(yjs.MessageSyncStatus)
+			require.Equal(t, uint64(2), f.service.ReadAll(documentID).GetSeq())
+		})
+	}
+}
+
 func startWithTokens(t *testing.T, limits room.Limits) (f *fixture, issueToken func(lifetime time.Duration) []byte) {
 	issuer := authtest.NewIssuer(t)
 	f = startFixture(t, gateway.Config{Verifier: issuer.Verifier, YjsLimits: limits})

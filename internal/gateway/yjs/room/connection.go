@@ -199,9 +199,13 @@ func (c *connection) handleStep1(payload []byte) *protocol.Error {
 			return failure
 		}
 	}
+	var received yjs.StateVector
+	if c.sequencer != nil && isRestart {
+		received = c.sequencer.getReceivedVector()
+	}
 	memory, failure := yprotocol.ReserveVector(c.handler.config.Gate, vector)
 	if failure == nil {
-		c.room.requestSync(c, &syncRequest{vector: vector, memory: memory, isExact: !isOversized}, isRestart)
+		c.room.requestSync(c, &syncRequest{vector: vector, memory: memory, isExact: !isOversized}, isRestart, received)
 	}
 	return failure
 }

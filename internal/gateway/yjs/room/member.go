@@ -102,13 +102,15 @@ func (r *room) removeMember(c *connection) {
 	}
 }
 
-func (r *room) requestSync(c *connection, request *syncRequest, isRestart bool) {
+// requestSync takes the result of getReceivedVector if a writer restarts its handshake. The client would otherwise upload
+// its unstored updates again for each sync step 1.
+func (r *room) requestSync(c *connection, request *syncRequest, isRestart bool, received yjs.StateVector) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	m := &c.member
 	m.replaceRequest(request)
 	if m.hasRestarted = m.hasRestarted || isRestart; isRestart && m.isCurrent {
-		c.sendMessage(yjs.MessageSyncStep1, r.merged.Content.StateVector().Encode())
+		c.sendMessage(yjs.MessageSyncStep1, raiseClocks(r.merged.Content.StateVector(), received).Encode())
 	}
 	r.synchronizeMember(c)
 	r.deliverAwareness()

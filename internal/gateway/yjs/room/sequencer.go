@@ -32,6 +32,8 @@ type sequencer struct {
 	backlog pending.Backlog
 	// accepted extends the room's state vector by the updates that the appender has received.
 	accepted yjs.StateVector
+	// heldVector extends that by backlog.Held. It is nil unless a Hocuspocus client has a held update.
+	heldVector yjs.StateVector
 	// isAnswerDue is set while the client owes a sync step 2. The room sends the first sync step 1.
 	isAnswerDue bool
 	// isFinished is set by takeBacklog.
@@ -66,6 +68,30 @@ func (s *sequencer) handleStep1(vector yjs.StateVector, isRestart bool) (failure
 		b.Claimed, b.IsOrdered = vector, len(vector) == 0
 	}
 	return failure
+}
+
+// getReceivedVector returns a new state vector with the insertions that the connection has sent, stored or not.
+func (s *sequencer) getReceivedVector() yjs.StateVector {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return raiseClocks(maps.Clone(s.accepted), s.heldVector)
+}
+
+// raiseClocks modifies vector so that it covers other, and returns it.
+func raiseClocks(vector, other yjs.StateVector) yjs.StateVector {
+	for client, clock := range other {
+		vector[client] = max(vector[client], clock)
+	}
+	return vector
+}
+
+// extendHeldVector follows the addition of update to backlog.Held.
+func (s *sequencer) extendHeldVector(update *yjs.Update) {
+	if s.heldVector == nil {
+		s.heldVector = maps.Clone(s.accepted)
+	}
+	extension, _ := s.document.ExtendVector(s.heldVector, update)
+	maps.Copy(s.heldVector, extension)
 }
 
 // handleStep2 takes the new part of the client's whole state, so there is nothing left to wait for.
@@ -104,6 +130,9 @@ func (s *sequencer) handleUpdate(update *yjs.Update) *protocol.Error {
 	}
 	s.backlog.Held = append(s.backlog.Held, data)
 	s.setUnwrittenBytes(s.unwrittenBytes + computeHeldBytes(data))
+	if c.dialect == dialectHocuspocus {
+		s.extendHeldVector(update)
+	}
 	if !s.isAnswerDue {
 		s.isAnswerDue = true
 		c.sendMessage(yjs.MessageSyncStep1, s.document.StateVector().Encode())
@@ -203,7 +232,7 @@ func (s *sequencer) releaseMemory() {
 	if s.timer != nil {
 		s.timer.Stop()
 		s.memory.Release()
-		s.memory, s.timer = nil, nil
+		s.memory, s.timer, s.heldVector = nil, nil, nil
 	}
 }
 
