@@ -51,7 +51,7 @@ func (n *node) listenHTTP(key, address string, hasTLS bool, limits socket.Listen
 	}
 	return &httpServer{listener: listener, Server: http.Server{
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn), ConnContext: socket.AttachConn,
+		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn), ConnContext: socket.AttachConn, ConnState: socket.RecordConnState,
 	}}, nil
 }
 

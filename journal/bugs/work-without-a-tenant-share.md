@@ -21,7 +21,7 @@ A broadcast had no cost, the slots of listings and of an archiver's queries were
 ## Cost
 
 A tenant that is alone gets 24 of 32 listing slots, and 12 of an archiver's 16. An HTTP request with a token takes the hub's mutex twice.
-Deliveries of a broadcast at other nodes, and idle HTTP connections, still belong to no tenant.
+Deliveries of a broadcast at other nodes still belong to no tenant. [Idle HTTP connections](idle-http-connections-exclude-others.md) make way for new ones.
 
 ## Test
 

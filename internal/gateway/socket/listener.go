@@ -18,7 +18,7 @@ type ListenerConfig struct {
 	MaxConnections int
 	// Gate schedules new connections in the class Read. It is nil for a port that must answer under overload.
 	Gate *capacity.Gate
-	// OnRefusal runs when a new connection is closed, because MaxConnections are open or the memory budget
+	// OnRefusal runs when a new connection is closed, because MaxConnections are in use or the memory budget
 	// is exceeded. Leaving it in the accept queue would delay its failover.
 	OnRefusal func()
 	// OnCountChange, if set, receives each change in the number of open connections, on any goroutine.
@@ -37,6 +37,7 @@ type listener struct {
 	// httpCount is the part of openCount that has not been upgraded.
 	openCount, httpCount atomic.Int64
 	acceptedCount        int
+	idle                 idleConnections
 	// isLastHTTP is set if the first request of the last new connection was not a WebSocket handshake.
 	isLastHTTP atomic.Bool
 }
@@ -52,6 +53,11 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		if l.isFull() {
+			if oldest := l.idle.takeOldest(); oldest != nil {
+				oldest.Close()
+			}
+		}
 		if !l.hasRoom() {
 			conn.Close()
 			l.config.OnRefusal()
@@ -61,7 +67,13 @@ func (l *listener) Accept() (net.Conn, error) {
 		l.httpCount.Add(1)
 		accepted := &backlogConn{Stream: conn.(Stream), handshakeGate: gate, listener: l}
 		if gate != nil {
-			conn.(*nonblocking.Conn).OnReadable = func() { accepted.waitToRead(gate) }
+			conn.(*nonblocking.Conn).OnReadable = func() {
+				// A request that waits for its turn is not idle, and Close would wait for it.
+				wasIdle := l.idle.setIdle(accepted, false)
+				if accepted.waitToRead(gate); wasIdle {
+					l.idle.setIdle(accepted, true)
+				}
+			}
 		}
 		return accepted, nil
 	}
@@ -81,8 +93,10 @@ func (l *listener) acceptAwaited() (net.Conn, error) {
 func (l *listener) hasRoom() bool {
 	gate := l.config.Gate
 	hasMemory := gate == nil || l.httpCount.Load() < minHTTPConnections || gate.GetFreeBytes(admission.Control) > 0
-	return hasMemory && l.openCount.Load() < int64(l.config.MaxConnections)
+	return hasMemory && !l.isFull()
 }
+
+func (l *listener) isFull() bool { return l.openCount.Load() >= int64(l.config.MaxConnections) }
 
 // adjustOpenCount calls OnCountChange first, so that the sum of its deltas never exceeds MaxConnections.
 func (l *listener) adjustOpenCount(delta int) {

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"container/list"
 	"errors"
 	"net"
 	"os"
@@ -40,6 +41,8 @@ type backlogConn struct {
 	listener             *listener
 	isUpgraded, isClosed atomic.Bool
 	hasRequest           bool
+	// idleElement is nil unless listener.idle, whose mutex guards it, has the connection.
+	idleElement *list.Element
 	// handshakeGate, unless it is nil, admits the connection in its first Read, which sets arrival.
 	handshakeGate *capacity.Gate
 	arrival       capacity.Arrival
