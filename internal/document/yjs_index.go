@@ -29,6 +29,7 @@ const (
 	maxPendingRunCount = 1 << 16
 	// An edit with more than maxUnindexedEntryCount entries starts an index, so that the edits before one stay within maxPendingRunCount.
 	maxUnindexedEntryCount = maxPendingRunCount / maxUnindexedEditCount
+	runSearchCost          = 300 * time.Nanosecond
 	// A turn takes up to indexStepCount steps, each of which reads one scan of the log or indexStepBytes of parts.
 	indexStepCount, indexStepBytes = 4, 256 << 10
 	// stepInterval leaves the event loop to other documents between two turns of a long task.
@@ -65,6 +66,15 @@ type largeContent struct {
 	// reservedBytes is what data holds of the node's memory budget. It is 0 until the budget has room.
 	reservedBytes int
 	scan          *yjs.FootprintScan
+}
+
+// TakeSearchCost returns the CPU time that the checks of Yjs dependencies have taken since its last call. A small edit
+// may search every pending run, also if it is then refused.
+func (s *Split) TakeSearchCost() time.Duration {
+	if s.pipeline == nil || s.pipeline.index == nil {
+		return 0
+	}
+	return time.Duration(s.pipeline.index.frontier.TakeSearchedRunCount()) * runSearchCost
 }
 
 // getIndex requires a finalized cluster version, because the index proposes checkpoints and releases.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -178,6 +179,20 @@ func TestOneEditCannotExceedTheLimitOfPendingInsertions(t *testing.T) {
 	f.requireAppend(codeOK, yjstest.EncodeClients(100, maxRunCount/2, 1, 5))
 	f.requireAppend(codeMissingDependency, yjstest.EncodeClients(100_000, maxRunCount/2+1, 1, 5))
 	f.requireAppend(codeOK, yjstest.EncodeClients(100_000, maxRunCount+1, 1, 0))
+}
+
+func TestRefusedEditCostsItsSearchOfPendingInsertions(t *testing.T) {
+	const firstClient, chainLength = 100, 10_000
+	f, chain := newFixture(t), yjstest.Encode(chainLength)
+	for client := firstClient; client < firstClient+chainLength; client++ {
+		chain = append(chain, yjstest.Encode(1, client+1, 0, byte(0x84), client, 0, "x")...)
+	}
+	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"), append(chain, 0))
+	f.Split.TakeSearchCost()
+	f.requireAppend(codeMissingDependency, encodeReplacement(firstClient+chainLength, 1, "y"))
+	require.Greater(t, f.Split.TakeSearchCost(), time.Millisecond)
+	f.requireAppend(codeOK, encodeInsertion(1, 1, "b"))
+	require.Zero(t, f.Split.TakeSearchCost())
 }
 
 func TestDocumentThatWasStoredBeyondTheLimitOfPendingInsertionsIsServed(t *testing.T) {

@@ -32,7 +32,7 @@ random ones 4.1 and 8.4, keystrokes 0.5 and 0.4. An edit that only inserts and w
 
 One edit is still indexed in one turn, in time that is linear in its Yjs clients: 0.2 s for 300,000 with the checkpoint, and 1.2 s for 1.5 million (18 MB), in one run.
 The next owner decodes that checkpoint in 0.35 s. A fix must divide the check, the addition and the checkpoint into steps. `TestEditWithManyYjsClientsIsIndexedInSeveralTurns` is expected to fail.
-By reading, a refused edit may search a whole chain of pending clients.
+A refused edit may search a whole chain of pending clients, [at its tenant's expense](refused-yjs-edits-have-no-cost.md).
 
 ## Test
 

@@ -15,6 +15,8 @@ type Frontier struct {
 	pendingRunCount int
 	// waiters has each client with a pending run at its clock exactly once, under the client of a dependency that the run lacks.
 	waiters map[uint64]*waiterHeap
+	// searchedRunCount is the result of the next TakeSearchedRunCount.
+	searchedRunCount int
 }
 
 // NewFrontier returns the frontier of an empty document.
@@ -27,6 +29,12 @@ func (f *Frontier) StateVector() StateVector { return f.clocks }
 
 // CountPendingRuns returns the number of separate runs of pending elements.
 func (f *Frontier) CountPendingRuns() int { return f.pendingRunCount }
+
+// TakeSearchedRunCount returns the number of runs that checks of updates have looked up since its last call.
+func (f *Frontier) TakeSearchedRunCount() (runCount int) {
+	runCount, f.searchedRunCount = f.searchedRunCount, 0
+	return runCount
+}
 
 // isDirect reports whether all insertions of update follow from the state vector alone, as those of a keystroke do.
 func (f *Frontier) isDirect(update *Footprint) bool {
@@ -127,6 +135,7 @@ func (t *trial) setClock(client, clock uint64) { t.clocks[client] = clock }
 
 func (t *trial) findRun(id itemID) (_ run, found bool) {
 	t.visitCount++
+	t.frontier.searchedRunCount++
 	return t.frontier.pending[id.client].findRun(id.clock, t.added[id.client])
 }
 

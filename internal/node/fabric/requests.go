@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/serving/routing"
 )
@@ -69,6 +70,9 @@ func (w wiring) serveDocument(
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Append:
 		split.Append(operation.Append, reply)
+		if cost := split.TakeSearchCost(); cost > 0 {
+			w.env.Admission.ChargeShare(admission.Tenant(request.Tenant), cost)
+		}
 		w.operations.RecordEdits(len(operation.Append.Edits))
 		w.placer.HandleEdits(replica, routing.GetEntrySite(from, request), operation.Append)
 		w.repairer.HandleEdits(replica)
