@@ -31,3 +31,16 @@ A share is held until the replica's move starts or it is idle, and for at most 1
 - An owner of a deleted document stays loaded until its home shard has the deletion, and a leader with uncommitted entries until it commits or loses its quorum.
 - While a follower's disk is full, each pass of the comparison surveys every document that it lacks entries of.
 - The replicas of an emptied disk are repaired one by one, because a batch takes only the members that are down.
+
+## Measurements
+
+One run each of `bivane dev`, whose archive is on, with all nodes on four cores of a shared machine. Each document has 40 bytes, and gets one edit after the fault. Every edit was acknowledged, and every final read was served.
+
+| case | result | highest RSS, MiB |
+|---|---|---|
+| 150,000 documents, a follower crashes | Repaired 226 s after the last edit | 953, sampled every 12 s |
+| 150,000 documents, one of three nodes is down | No repair is possible | 907 |
+| 100,000 documents, `memory_mb = 256`, an empty disk, no edits | Repaired | 294, and 233 with one `malloc` arena |
+| 400,000 documents, an empty disk, beside a test suite on the same cores | 250 to 300 repairs a second, at a loop delay of 5 ms. The run ended unfinished | 928 |
+
+The pace of repairs follows the node's delay, and not its memory. With cgo, glibc kept about 90 MiB in an arena for each thread, for a block cache of 16. Releases are built without cgo.
