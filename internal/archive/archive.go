@@ -57,7 +57,7 @@ type Statistics struct {
 	ArchiverCount int
 	Interval      time.Duration
 	IsDown        bool
-	// ResidencyArchiverCounts has the number of archivers of each label that this node knows.
+	// ResidencyArchiverCounts has the number of archivers of each label that this node knows, and ArchiverCount under the empty one.
 	ResidencyArchiverCounts map[string]int
 	// GapCount counts the uploads that found entries gone from the log before the archive had them.
 	GapCount uint64
@@ -141,9 +141,7 @@ func (a *Archive) GetStatistics() Statistics {
 	statistics.ArchiverCount = len(a.dependencies.Registry.getSet("").archivers)
 	statistics.ResidencyArchiverCounts = map[string]int{}
 	for residency, set := range a.dependencies.Registry.sets {
-		if residency != "" {
-			statistics.ResidencyArchiverCounts[residency] = len(set.archivers)
-		}
+		statistics.ResidencyArchiverCounts[residency] = len(set.archivers)
 		statistics.Interval, statistics.IsDown = max(statistics.Interval, set.interval), statistics.IsDown || len(set.archivers) > 0 && set.isBlocked()
 	}
 	for _, own := range a.buckets {

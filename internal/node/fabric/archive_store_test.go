@@ -97,6 +97,6 @@ func TestEndOfTheArchiveOfALabelIsCounted(t *testing.T) {
 		c.archiveConfig.ResidencyStores = stores
 		c.restartNodes(archivers)
 		c.RunFor(time.Minute)
-		require.Equal(t, map[string]int{insideLabel: len(stores) * len(archivers)}, getFabric(c.Nodes()[0]).Archive().GetStatistics().ResidencyArchiverCounts)
+		require.Equal(t, map[string]int{"": len(archiverSiteIndexes) * nodesPerSite, insideLabel: len(stores) * len(archivers)}, getFabric(c.Nodes()[0]).Archive().GetStatistics().ResidencyArchiverCounts)
 	}
 }

@@ -44,7 +44,7 @@ func (l *metricList) addArchiveMetrics(s archive.Statistics) {
 	l.addGauge("archivers", s.ArchiverCount, "Nodes of the cluster that have archive_url. Without one, nothing is archived.")
 	for residency, count := range s.ResidencyArchiverCounts {
 		l.addMetric(prometheus.GaugeValue, "residency_archivers", prometheus.Labels{"residency": residency}, float64(count),
-			"Nodes of the cluster that have the archive of a label. Without one, its documents are not archived.")
+			"Nodes of the cluster that have the archive of a label, or the common one if that is empty. Without one, its documents are not archived.")
 	}
 	l.addGauge("archive_pending_documents", s.Pending.DocumentCount, "Documents of this node with changes that the archive lacks.")
 	l.addMetric(prometheus.GaugeValue, "archive_oldest_unarchived_age_seconds", nil, s.Pending.MaxAge.Seconds(),
