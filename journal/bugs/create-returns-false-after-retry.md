@@ -16,4 +16,4 @@ Go's `Create` and HTTP's `PUT` send no ID, and behave as documented.
 
 ## Outcome in 0.4.1
 
-A review found that Go's `Create` sent no `creation_id`. It now does (`TestAttemptsOfCreateShareACreationID`). An HTTP `PUT` has no such parameter, so its repetition still answers 200.
+A review found that Go's `Create` sent no `creation_id`. It now does (`TestAttemptsOfCreateShareACreationID`). An HTTP `PUT` has no such parameter, so its repetition still answers 200 (`TestRepeatedPutReportsTheCreationOfItsLostAttempt`, which is expected to fail).

@@ -13,8 +13,10 @@ New queues have keys outside the ranges of 0.3.0 and 0.4.0. `Checkpoint` has `Re
 A protocol field for an inherited label was rejected, because nodes of 0.4.0 would ignore it silently.
 
 **Cost.** The first Open waits for the store, for at most 500 ms. The first subdocument of a root waits one more round trip, and each one of a labelled root another.
-Tabs of earlier releases no longer send, or erase, the edits of newer tabs.
+Tabs of earlier releases no longer send, or erase, the edits of newer tabs, so their own edits can overtake those.
 
 **Not covered.** Queues and checkpoints that 0.4.0 wrote lack the root and the label, and a tab of 0.3.0 can claim those queues.
+A session without the option does not learn its document's label, so it creates the document without one if a restored backup lacks it. A fix needs the label in `Opened`, and was not attempted.
+Tests in `residency.test.ts` and `restore.test.ts` that are expected to fail show a subdocument's queue and that restore.
 
 **Test.** `sdk/typescript/test/residency.test.ts`, `released-stores.test.ts`, and `TestResumedSessionRequiresTheLabelOfItsCheckpoint`.

@@ -1,9 +1,10 @@
-import { expect, test } from "vitest";
+import { beforeEach, describe, expect, test } from "vitest";
 import * as Y from "yjs";
 import { Deferred } from "../src/async.ts";
 import { MemoryEditStore } from "../src/memory-store.ts";
 import { YjsProvider } from "../src/yjs/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
+import { encodeText, FixedStore } from "./yjs-store.ts";
 
 const getCluster = useCluster();
 const residency = "europe";
@@ -108,3 +109,18 @@ test.each(["its provider", "the client, after the provider was closed offline"])
     }
   },
 );
+
+describe("a queue of 0.4.0 has a new subdocument of a labelled root", () => {
+  let label: string | undefined;
+  beforeEach(async () => {
+    const [sites, documentId] = [selectSite(getCluster()), "released-root/page"];
+    await createClient({ sites }).create("released-root", { residency });
+    // That release does not store YjsSettings.rootId.
+    const metadata = { subject: "", yjs: { keepDeleted: false } };
+    const store = new FixedStore(documentId, [[encodeText("draft", 1)]], metadata);
+    const client = createClient({ sites, store: store.enableBackgroundSending() });
+    await expect.poll(() => store.editCount).toBe(0);
+    label = (await client.locate(documentId)).residency;
+  });
+  test.fails("the subdocument gets the label", () => expect(label).toBe(residency));
+});

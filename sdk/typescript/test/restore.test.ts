@@ -1,5 +1,5 @@
 /** Clients that have seen edits which a restore from a backup loses. */
-import { beforeEach, expect, test } from "vitest";
+import { beforeEach, describe, expect, test } from "vitest";
 import type { DevCluster } from "../../../web/testing/cluster.ts";
 import type { ClaimedQueue, Client, EditQueue, EditStore } from "../src/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
@@ -8,7 +8,9 @@ import { useYjsDocument } from "./yjs-fixtures.ts";
 const [getOldCluster, getNewCluster] = [useCluster(), useCluster()];
 let cluster: DevCluster;
 beforeEach(() => void (cluster = getOldCluster()));
-const { getDocumentId, openEditor, readStoredText } = useYjsDocument(() => cluster);
+const { getDocumentId, createAdminClient, openEditor, readStoredText } = useYjsDocument(
+  () => cluster,
+);
 
 /** Takes `client` offline, and restores the document to the cluster that the test then uses. */
 async function restoreDocument(client: Client, backupPath: string): Promise<void> {
@@ -52,6 +54,20 @@ test("an idle provider creates a document that the backup lacks", async () => {
   await provider.waitSynced();
   await provider.waitSaved();
   expect(await readStoredText()).toBe("recent");
+});
+
+describe("a backup lacks a labelled document whose provider has no residency option", () => {
+  let residency: string | undefined;
+  beforeEach(async () => {
+    await createAdminClient().create(getDocumentId(), { residency: "europe" });
+    const { client, provider, text } = openEditor();
+    text.insert(0, "recent");
+    await provider.waitSaved();
+    client.setSites(selectSite((cluster = getNewCluster())));
+    await expect.poll(readStoredText).toBe("recent");
+    ({ residency } = await client.locate(getDocumentId()));
+  });
+  test.fails("the provider creates it with its label", () => expect(residency).toBe("europe"));
 });
 
 test("a session reports the loss, and its pending edits are applied once", async () => {

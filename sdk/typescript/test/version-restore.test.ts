@@ -73,6 +73,32 @@ test("a restore waits for, and reverts, the caller's unsaved changes", async () 
   expect([text.toJSON(), await readStoredText()]).toEqual(["plan", "plan"]);
 });
 
+test("a restore does not wait for changes that follow its call", async () => {
+  await replaceContent();
+  const { provider, doc, text } = await openSyncedEditor();
+  // Each ack causes a change, so the provider is never saved.
+  const addKey = () => doc.getArray("keys").push(["key"]);
+  provider.session.on("ack", addKey);
+  for (let count = 0; count < 2; count++) addKey();
+  await provider.restoreVersion(1);
+  expect(text.toJSON()).toBe("plan");
+});
+
+test("a restore reverts a refused change inside the restored text", async () => {
+  const { provider, doc, text } = await openSyncedEditor();
+  text.insert(0, "plan");
+  await provider.waitSaved();
+  doc.transact(() => {
+    text.insert(2, "unsaved");
+    text.delete(0, text.length);
+    doc.getMap("values").set("too deep", JSON.parse("[".repeat(1500) + "]".repeat(1500)));
+  });
+  await expect.poll(() => provider.state.refusal?.code).toBe("invalid_yjs_update");
+  await provider.restoreVersion(1);
+  await provider.waitSaved();
+  expect([text.toJSON(), await readStoredText()]).toEqual(["plan", "plan"]);
+});
+
 test.each([4, 1 << 20, 5 << 20])(
   "of concurrent restores of %i bytes, one takes effect",
   async (length) => {

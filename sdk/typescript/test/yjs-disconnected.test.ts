@@ -101,3 +101,18 @@ test("text that is pasted and deleted offline is in no edit", async () => {
   const bytes = Buffer.concat(edits.map(({ data }) => data));
   expect([bytes.includes("password"), bytes.includes("agenda")]).toEqual([false, true]);
 });
+
+test("an update that is submitted to the provider's session offline is saved with the provider's", async () => {
+  const { provider, client, text } = openEditor();
+  await provider.waitSynced();
+  client.setSites([]);
+  await expect.poll(() => provider.state.isSynced).toBe(false);
+  const author = new Y.Doc();
+  author.getText("other").insert(0, "submitted");
+  provider.session.submit(Y.encodeStateAsUpdate(author));
+  text.insert(0, "typed");
+  client.setSites(selectSite(getCluster()));
+  await provider.waitSaved();
+  const stored = await client.readYDoc(getDocumentId());
+  expect([stored.getText("other"), stored.getText()].map(String)).toEqual(["submitted", "typed"]);
+});

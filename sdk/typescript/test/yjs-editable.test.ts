@@ -211,3 +211,20 @@ test("half of a change from a cache with a gap is refused, and not sent", async 
   await provider.waitSaved();
   expect((await client.readYDoc(getDocumentId())).getText().toJSON()).toBe("new");
 });
+
+test("a local deletion without a session is not taken for half of a cache's change", async () => {
+  const { provider, client, doc, text } = openEditor();
+  text.insert(0, "saved");
+  await provider.waitSaved();
+  const author = new Y.Doc();
+  author.getText("other").insert(0, "missing from the cache");
+  const pending = captureTransaction(author, () => author.getText("other").insert(0, "pending"));
+  Y.applyUpdate(doc, pending, "cache");
+  provider.disconnect();
+  text.delete(0, 1);
+  provider.connect();
+  await provider.waitSynced();
+  expect(provider.state).toMatchObject({ isEditable: true, refusal: undefined });
+  await provider.waitSaved();
+  expect((await client.readYDoc(getDocumentId())).getText().toJSON()).toBe("aved");
+});

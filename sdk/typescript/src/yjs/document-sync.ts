@@ -182,6 +182,18 @@ export class DocumentSync {
     return isDeleted || isRefused || this.restored.deletesShownContent;
   }
 
+  /** The document has refused the unsaved changes. */
+  get hasRefusedChanges(): boolean {
+    return !!this.sender.refusal;
+  }
+
+  /** Returns a function that reports whether the changes so far are saved. The session must be synced. */
+  createSavedCondition(): () => boolean {
+    const { tracker } = this;
+    const { queuedCount } = tracker;
+    return () => tracker.savedCount >= queuedCount;
+  }
+
   /** Unlike `state.isSaved`, this ignores a local store that has not been read. */
   get hasUnsavedChanges(): boolean {
     const { tracker, restored, detector } = this;

@@ -159,8 +159,11 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
     const seen = { content, seq: sync.appliedSeq, historyId: session.historyId };
     const restore = new VersionRestore(this.client, this.documentId, seen, signal);
     const restoredSeq = await restore.run(seq, async () => {
-      await waitFor(() => sync.state.isSynced && (sync.state.isSaved || !!sync.state.refusal));
+      await waitFor(() => sync.state.isSynced);
+      const isSaved = sync.createSavedCondition();
+      await waitFor(() => isSaved() || !!sync.state.refusal);
       if (session.state.error) throw session.state.error;
+      return { isRefused: !isSaved() && sync.hasRefusedChanges };
     });
     await waitFor(() => sync.appliedSeq >= restoredSeq);
   }

@@ -1,5 +1,6 @@
 import type * as Y from "yjs";
 import type { BivaneError } from "../errors.ts";
+import { recordLocalTransaction } from "./cache-gap.ts";
 import { guardContent } from "./guards.ts";
 import { hasOpenTransaction } from "./internals.ts";
 import { listChangingTransactions } from "./updates.ts";
@@ -75,8 +76,10 @@ export class UntrackedChanges {
     _update: Uint8Array,
     origin: unknown,
     doc: Y.Doc,
-    { local }: Y.Transaction,
+    transaction: Y.Transaction,
   ): void => {
+    const { local } = transaction;
+    if (local) recordLocalTransaction(transaction);
     if (doc === this.root) this.hasLocalChanges ||= local || origin === null;
     this.recordChange(doc);
   };

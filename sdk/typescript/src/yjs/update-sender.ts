@@ -102,6 +102,8 @@ export class UpdateSender {
     const { appendedUpdates } = this;
     if (this.phase !== "appending") return;
     this.session.withdrawUnsentEdits((clientSeqs) => {
+      // The application may have submitted edits to the session itself.
+      if (!clientSeqs.every((clientSeq) => appendedUpdates.has(clientSeq))) return false;
       const changes = new Changes();
       for (const clientSeq of clientSeqs) changes.addAll(appendedUpdates.get(clientSeq)!.changes);
       if (changes.insertions.intersect(changes.deletions).isEmpty) return false;

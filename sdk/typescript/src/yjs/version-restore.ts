@@ -48,12 +48,15 @@ export class VersionRestore {
   ) {}
 
   /** Returns the seq that the provider must reach to show the version. `waitUntilSent` waits for the changes of `seen`. */
-  async run(versionSeq: number, waitUntilSent: () => Promise<void>): Promise<number> {
+  async run(
+    versionSeq: number,
+    waitUntilSent: () => Promise<{ isRefused: boolean }>,
+  ): Promise<number> {
     const { client, documentId, seen, signal } = this;
     const options = { historyId: seen.historyId, signal };
     const version = await client.readAll(documentId, { ...options, atSeq: versionSeq });
     const { historyId } = version;
-    await waitUntilSent();
+    const { isRefused } = await waitUntilSent();
     const after = Math.max(seen.seq, versionSeq);
     const unseen = await this.readUntilCall(after, historyId);
     const baseSeq = getPageEnd(unseen, after);
@@ -61,7 +64,8 @@ export class VersionRestore {
     const base = await decodeYDoc(version);
     Y.applyUpdate(base, seen.content);
     for (const { data } of [unseen.snapshot ?? [], unseen.edits].flat()) applyIfValid(base, data);
-    const revert = computeRevert(earlier, base);
+    let revert = computeRevert(earlier, base);
+    if (revert && isRefused) revert = await this.includeRefusedChanges(revert, base, historyId);
     earlier.destroy();
     base.destroy();
     const clientId = CLIENT_ID_PREFIX + uuidv4();
@@ -72,6 +76,20 @@ export class VersionRestore {
     );
     const appended = this.appendRevert(session, revert);
     return (signal ? raceAbort(appended, signal) : appended).finally(() => session.close());
+  }
+
+  /** Returns `revert` with the changes of `base` that the document lacks, on which it may depend. Their content is omitted. */
+  private async includeRefusedChanges(
+    revert: Uint8Array,
+    base: Y.Doc,
+    historyId: number,
+  ): Promise<Uint8Array> {
+    const { client, documentId, signal } = this;
+    const stored = await decodeYDoc(await client.readAll(documentId, { historyId, signal }));
+    Y.applyUpdate(base, revert);
+    const update = Y.encodeStateAsUpdate(base, Y.encodeStateVector(stored));
+    stored.destroy();
+    return update;
   }
 
   /** Returns the edits after `after` that the document had ordered at the time of the call. */
