@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/node/admin"
 )
 
@@ -73,4 +74,17 @@ func TestBulkCallEndsWhenTheNodeIsSilent(t *testing.T) {
 			require.ErrorContains(t, callThroughBulkClient(t, "", respond), "the node has sent nothing for 2m38s")
 		})
 	}
+}
+
+// journal/bugs/backup-timeout-on-slow-link.md
+func TestLargeUploadNoticesASilentNodeAsSoonAsASmallOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		require.ErrorIs(t, callThroughBulkClient(t, strings.Repeat("x", 32_000_000), func(io.Writer) {}), errStalled)
+		var symptom error
+		if elapsed := time.Since(startedAt); elapsed > 2*progressTimeout {
+			symptom = fmt.Errorf("the call has ended after %v", elapsed)
+		}
+		knownbug.ExpectFailure(t, symptom)
+	})
 }

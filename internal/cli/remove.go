@@ -89,12 +89,12 @@ func describeRepairProgress(status *wire.ClusterStatus) (string, error) {
 		return "", fmt.Errorf("%d documents are lost; `bivane status` lists them", status.LostDocuments)
 	}
 	line := fmt.Sprintf("Splits left to repair: %d, of which %d have no quorum", status.UnderReplicatedSplits, status.UnavailableSplits)
+	if shortage := operations.DescribeShardShortage(status); shortage != "" && status.UnreachableNodes == 0 {
+		return line, fmt.Errorf("the repair cannot finish: %s", shortage)
+	}
 	if status.UnderReplicatedSplits <= status.UnavailableSplits && status.UnreachableNodes == 0 {
 		return line, fmt.Errorf("%d splits have no quorum although every node answers, so they cannot be repaired: run `bivane revive`",
 			status.UnavailableSplits)
-	}
-	if shortage := operations.DescribeShardShortage(status); shortage != "" && status.UnreachableNodes == 0 {
-		return line, fmt.Errorf("the repair cannot finish: %s", shortage)
 	}
 	return line, nil
 }

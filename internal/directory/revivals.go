@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"errors"
 	"strings"
 	"time"
 
@@ -44,10 +45,16 @@ func (d *Directory) AnnounceRevival(shard *replication.Replica) {
 		d.findRevival(key).GetVersion() >= configuration.Generation {
 		return
 	}
+	// The order is known already, unless an earlier release has revived the shard. The finalization then endorses this one.
+	order := &wire.ClusterEntry{Key: signing.RevivalOrderPrefix + key, Version: configuration.Generation}
+	if configuration.Generation == 0 && d.findRevival(key) == nil {
+		// Repairs raise the replica IDs too. After the finalization, every peer would refuse this node for the unsigned order.
+		if _, err := d.links.Guard().ApproveOrder(order); errors.As(err, new(*signing.MissingError)) {
+			return
+		}
+	}
 	record := &wire.ClusterEntry{Key: revivedRecordKeyPrefix + key, Version: configuration.Generation, Value: disk.Encode(shard.Record())}
 	announce := func() {
-		// The order is known already, unless an earlier release has revived the shard. An operator then endorses this one.
-		order := &wire.ClusterEntry{Key: signing.RevivalOrderPrefix + key, Version: configuration.Generation}
 		d.links.State().MergeEntries(order, record, &wire.ClusterEntry{Key: RevivalKeyPrefix + key, Version: configuration.Generation})
 	}
 	// The record makes every earlier replica erase itself, so the survivor must not forget it. A single voter serves nobody meanwhile.

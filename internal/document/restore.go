@@ -36,6 +36,11 @@ func HasStoredLastPart(values Values) bool {
 	return disk.Decode[wire.DocumentState](stored).Restore.IsLastPart()
 }
 
+// IsLastPartEntry reports whether the command in entry ends a restore.
+func IsLastPartEntry(entry *wire.Entry) bool {
+	return disk.Decode[wire.DocumentCommand](entry.Data).Restore.IsLastPart()
+}
+
 // IsFirstPart reports whether Restore would accept request as the document's first content.
 func (s *Split) IsFirstPart(request *wire.Restore) bool {
 	state := s.getPipeline().state

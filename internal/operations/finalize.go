@@ -28,8 +28,8 @@ func (m *Manager) FinalizeUpgrade(done func(error)) {
 		m.spreadState(done)
 		return
 	}
-	m.CollectStatus(true, func(status *wire.ClusterStatus) {
-		if err := checkFinalization(status); err != nil {
+	m.verifyFinalization(func(err error) {
+		if err != nil {
 			done(err)
 			return
 		}
@@ -43,21 +43,53 @@ func (m *Manager) FinalizeUpgrade(done func(error)) {
 	})
 }
 
-// checkFinalization needs no list of the absent nodes: if no split is under-replicated, none depends on them. If no node
-// is absent, none will be refused. Splits that have lost their quorum must then pass, because their revival needs the new version.
-func checkFinalization(status *wire.ClusterStatus) error {
+// verifyFinalization also has every reachable site query the nodes that this one does not reach, because one broken
+// link must not shut out a node that serves.
+func (m *Manager) verifyFinalization(done func(error)) {
+	m.CollectStatus(true, func(status *wire.ClusterStatus) {
+		if err := checkFinalization(status); err != nil || status.UnreachableNodes == 0 {
+			done(err)
+			return
+		}
+		hasAnswered := map[string]bool{}
+		for _, node := range status.Nodes {
+			hasAnswered[node.Name] = node.State != StateUnreachable
+		}
+		m.Overlay.CrawlSites(func(reached, unreachable []*overlay.Site) {
+			var absent []*overlay.Node
+			for _, site := range slices.Concat(reached, unreachable) {
+				absent = append(absent, site.Nodes()...)
+			}
+			absent = slices.DeleteFunc(absent, func(node *overlay.Node) bool { return hasAnswered[node.Node.Name] || m.Membership.IsLost(node.Node) })
+			m.queryThroughSites(reached, absent, func(relayed *wire.SiteStatus) { done(checkNodeVersions(relayed.Nodes)) })
+		})
+	})
+}
+
+// checkNodeVersions refuses the reachable ones of nodes, which may repeat, that do not support version.MaxCluster.
+func checkNodeVersions(nodes []*wire.NodeStatus) error {
 	var oldNames []string
-	for _, node := range status.Nodes {
+	for _, node := range nodes {
 		if node.State != StateUnreachable && node.MaxClusterVersion < uint32(version.MaxCluster) {
 			oldNames = append(oldNames, node.Name)
 		}
 	}
-	switch {
+	slices.Sort(oldNames)
+	if oldNames = slices.Compact(oldNames); len(oldNames) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d nodes do not support cluster version %d: upgrade %s",
+		len(oldNames), version.MaxCluster, strings.Join(oldNames[:min(len(oldNames), maxNamedNodes)], ", "))
+}
+
+// checkFinalization needs no list of the absent nodes: if no split is under-replicated, none depends on them. If no node
+// is absent, none will be refused. Splits that have lost their quorum must then pass, because their revival needs the new version.
+func checkFinalization(status *wire.ClusterStatus) error {
+	switch versionError := checkNodeVersions(status.Nodes); {
 	case status.ClusterId == "" || status.Partial:
 		return errors.New("this node has not joined a cluster yet, or some sites did not answer in time: repeat the command, or run it at another node")
-	case len(oldNames) > 0:
-		return fmt.Errorf("%d nodes do not support cluster version %d: upgrade %s",
-			len(oldNames), version.MaxCluster, strings.Join(oldNames[:min(len(oldNames), maxNamedNodes)], ", "))
+	case versionError != nil:
+		return versionError
 	case status.UnderReplicatedSplits > 0 && status.UnreachableNodes > 0:
 		return fmt.Errorf("%d splits are under-replicated, and may need a node that is down: "+
 			"start those nodes, wait for the repair, or run `bivane node remove --lost` for those that are gone",

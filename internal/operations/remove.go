@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/membership"
 	"github.com/bivane/fabric/internal/network/overlay"
 )
@@ -74,14 +73,8 @@ func (m *Manager) declareLostUnlessReached(selected selection, status *wire.Site
 	unreachable := slices.DeleteFunc(slices.Clone(selected.nodes), func(node *overlay.Node) bool {
 		return findNode(status, node.Node.Name).GetState() != StateUnreachable
 	})
-	var refusal error
-	host.RunForEach(selected.reachedSites, func(site *overlay.Site, finish func()) {
-		m.relayQuery(m.Overlay.CounterpartPeer(site), unreachable, &wire.StatusQuery{}, func(relayed *wire.SiteStatus) {
-			refusal = cmp.Or(refusal, checkAllRemovable(selected.target, relayed, RemoveLost))
-			finish()
-		})
-	}, func() {
-		if refusal != nil {
+	m.queryThroughSites(selected.reachedSites, unreachable, func(relayed *wire.SiteStatus) {
+		if refusal := checkAllRemovable(selected.target, relayed, RemoveLost); refusal != nil {
 			done(refusal)
 		} else {
 			m.declareLost(selected.target, done)

@@ -146,7 +146,8 @@ func (a *shardAuditor) auditDocument(audit *wire.ShardAudit, key string, configu
 // checkQuorum lists the group of key if it has no quorum, and then returns its condition.
 func (a *shardAuditor) checkQuorum(key string, configuration *wire.Configuration) (condition string) {
 	getPresence := func(member *wire.Member) repair.Presence { return a.getPresence(configuration.GroupId, member) }
-	if location.HasQuorum(configuration, func(member *wire.Member) bool { return getPresence(member) == repair.ReplicaPresent }) {
+	isPresent := func(member *wire.Member) bool { return getPresence(member) == repair.ReplicaPresent }
+	if location.HasQuorum(configuration, isPresent) && !repair.AwaitsRevivalRepair(configuration) {
 		return ""
 	}
 	split := repair.NewUnavailableSplit(key, configuration, getPresence)

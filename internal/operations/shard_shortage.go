@@ -28,9 +28,19 @@ func (m *Manager) listUnawareNodes() (names []string) {
 	return slices.Compact(names)
 }
 
-// DescribeShardShortage returns why home shards can neither leave a draining node nor replace a lost one, or "".
+// DescribeShardShortage returns why home shards or labelled documents can neither leave a draining node nor replace a lost one, or "".
 func DescribeShardShortage(status *wire.ClusterStatus) string {
-	return cmp.Or(describeFullDomains(status), describePinnedVoters(status))
+	return cmp.Or(describeFullDomains(status), describePinnedVoters(status), describeResidencyShortage(status))
+}
+
+func describeResidencyShortage(status *wire.ClusterStatus) string {
+	for _, node := range status.Nodes {
+		// A node that is cut off misses the other sites.
+		if node.ResidencyShortage != "" && !node.CutOff {
+			return node.ResidencyShortage
+		}
+	}
+	return ""
 }
 
 func describePinnedVoters(status *wire.ClusterStatus) string {

@@ -98,6 +98,17 @@ func (m *Manager) relayQuery(relay *link.Peer, nodes []*overlay.Node, query *wir
 	})
 }
 
+// queryThroughSites has each of sites query nodes. The result lists a node once for each site.
+func (m *Manager) queryThroughSites(sites []*overlay.Site, nodes []*overlay.Node, done func(*wire.SiteStatus)) {
+	merged := &wire.SiteStatus{}
+	host.RunForEach(sites, func(site *overlay.Site, finish func()) {
+		m.relayQuery(m.Overlay.CounterpartPeer(site), nodes, &wire.StatusQuery{}, func(relayed *wire.SiteStatus) {
+			merged.Nodes = append(merged.Nodes, relayed.Nodes...)
+			finish()
+		})
+	}, func() { done(merged) })
+}
+
 func (m *Manager) queryNodes(nodes []*overlay.Node, query *wire.StatusQuery, timeout time.Duration, done func(*wire.SiteStatus)) {
 	merged, request := &wire.SiteStatus{}, &wire.OperatorRequest{Status: newNodeQuery(query)}
 	host.RunForEach(nodes, func(node *overlay.Node, finish func()) {

@@ -123,6 +123,9 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	status.MaxClusterVersion = uint32(m.Env.GetMaxClusterVersion())
 	status.NetworkWarning = m.Env.NetworkWarning
 	status.RefusedRepairBytes = uint32(min(m.Migrator.GetRefusedRepairBytes(), math.MaxUint32))
+	if census.ResidencyShortage != nil {
+		status.ResidencyShortage = census.ResidencyShortage.Error()
+	}
 	status.SafeToStop = census.isSafeToStop
 	status.Splits = uint32(census.Splits)
 	status.UnderReplicatedSplits = uint32(census.UnderReplicatedSplits)

@@ -14,3 +14,4 @@ A second model tester found that a slow restore gave up a document at its first 
 **Cost.** A restore notices a frozen node later: after 8 minutes with 32 MiB in progress, and after 25 with one document of 128 MiB. Below 0.8 Mbit/s, it needs a lower `--concurrency`.
 
 **Tests.** `TestRestoreIsRepeatedAfterALongUploadFails`, `TestBulkCallOutlastsASlowDownload`, `TestBulkCallOutlastsABufferedUpload` and `TestBulkCallEndsWhenTheNodeIsSilent`.
+`TestLargeUploadNoticesASilentNodeAsSoonAsASmallOne` shows the cost, and is expected to fail. A probe over a second connection would remove it, but shares the saturated link. It has not been built.

@@ -27,3 +27,4 @@ those of the emptiest and most recently started stores first. `bivane revive` as
 ## Test
 
 `TestDocumentThatRollbacksHaveErasedIsListed` in `internal/node/fabric`.
+`TestErasedDocumentThatASlowClockCreatedIsListed` shows the remaining limit of a wrong clock, and is expected to fail.

@@ -1147,8 +1147,10 @@ type NodeStatus struct {
 	QueuedConnections uint32 `protobuf:"varint,72,opt,name=queued_connections,json=queuedConnections,proto3" json:"queued_connections,omitempty"`
 	// If not 0, the size of the last replica whose repair the node has refused within two minutes, for lack of disk space.
 	RefusedRepairBytes uint32 `protobuf:"varint,570,opt,name=refused_repair_bytes,json=refusedRepairBytes,proto3" json:"refused_repair_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If not empty, why too few failure domains with its label take a document that must leave this node or be repaired.
+	ResidencyShortage string `protobuf:"bytes,660,opt,name=residency_shortage,json=residencyShortage,proto3" json:"residency_shortage,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1403,6 +1405,13 @@ func (x *NodeStatus) GetRefusedRepairBytes() uint32 {
 		return x.RefusedRepairBytes
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetResidencyShortage() string {
+	if x != nil {
+		return x.ResidencyShortage
+	}
+	return ""
 }
 
 // OwnerChange is a document's move or failover to another site.
@@ -2009,7 +2018,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xcd\t\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xfd\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2045,7 +2054,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x13restoring_documents\x18F \x01(\rR\x12restoringDocuments\x12\x17\n" +
 	"\acut_off\x18G \x01(\bR\x06cutOff\x12-\n" +
 	"\x12queued_connections\x18H \x01(\rR\x11queuedConnections\x121\n" +
-	"\x14refused_repair_bytes\x18\xba\x04 \x01(\rR\x12refusedRepairBytes\"\x9b\x01\n" +
+	"\x14refused_repair_bytes\x18\xba\x04 \x01(\rR\x12refusedRepairBytes\x12.\n" +
+	"\x12residency_shortage\x18\x94\x05 \x01(\tR\x11residencyShortage\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +

@@ -420,6 +420,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.CutOff = m.CutOff
 	r.QueuedConnections = m.QueuedConnections
 	r.RefusedRepairBytes = m.RefusedRepairBytes
+	r.ResidencyShortage = m.ResidencyShortage
 	if rhs := m.UnawareNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1676,6 +1677,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ResidencyShortage) > 0 {
+		i -= len(m.ResidencyShortage)
+		copy(dAtA[i:], m.ResidencyShortage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResidencyShortage)))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.RefusedRepairBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedRepairBytes))
@@ -2934,6 +2944,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.RefusedRepairBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedRepairBytes))
+	}
+	l = len(m.ResidencyShortage)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6508,6 +6522,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 660:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResidencyShortage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResidencyShortage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

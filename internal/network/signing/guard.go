@@ -26,6 +26,11 @@ type Guard struct {
 func NewGuard(env *host.Environment, state *clusterstate.Table, getClusterID func() uint64) *Guard {
 	g := &Guard{env: env, state: state, getClusterID: getClusterID, approvals: map[string]*wire.ClusterEntry{}}
 	state.Guard = g
+	// Release 0.3.0 signed nothing, and a finalization has not endorsed what an absent node wrote about itself.
+	state.SignStoredEntries(func(entry *wire.ClusterEntry) bool {
+		kind, name := findWriter(entry.Key)
+		return kind == namedNode && name == env.Self.Name
+	})
 	return g
 }
 

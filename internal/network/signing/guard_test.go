@@ -182,6 +182,45 @@ func TestFinalizationNeedsAnOperatorAndEndorsesEarlierEntries(t *testing.T) {
 	require.NoError(t, getFabric(c.victim).Membership().CheckOwnAdmission())
 }
 
+func TestNodeSignsItsOwnEntryThatTheFinalizationHasMissed(t *testing.T) {
+	c := startCluster(t, fabric.Config{StartsUnfinalized: true})
+	partition := c.Isolate(c.victim)
+	unsigned := &wire.ClusterEntry{Key: "replicas/" + c.victim.Self.Name, Version: 1, Value: []byte("3 " + c.victim.Self.Site)}
+	c.victim.Do(func() { require.NoError(t, getFabric(c.victim).Links().State().MergeReceived(unsigned)) })
+	c.RunFor(time.Second)
+	c.victim.CutPower()
+	c.RunFor(time.Minute)
+	c.runSigned(c.witness, (*operations.Manager).FinalizeUpgrade)
+	require.Nil(t, getEntry(c.witness, unsigned.Key))
+
+	partition.Heal()
+	c.victim.Start()
+	c.requireServing(c.victim)
+	require.Equal(t, unsigned.Value, getEntry(c.witness, unsigned.Key).GetValue())
+}
+
+func TestHomeShardWithManyRepairsAnnouncesNoRevival(t *testing.T) {
+	c, key := startCluster(t, fabric.Config{}), location.ShardKey(0)
+	c.RunFor(time.Minute)
+	var owner *world.Node
+	for _, node := range c.Nodes() {
+		if shard := getFabric(node).Engine().Find(key); shard != nil && shard.IsOwner() {
+			owner = node
+			node.Do(func() {
+				shard.ProposeConfiguration(func(next *wire.Configuration) { next.NextReplicaId += location.ReplicaIDGap }, func(bool) {})
+			})
+		}
+	}
+	c.RunFor(time.Second)
+	owner.Crash()
+	owner.Start()
+	c.RunFor(time.Minute)
+	for _, node := range c.Nodes() {
+		c.requireServing(node)
+		require.Nil(t, getEntry(node, "revival/"+key))
+	}
+}
+
 func TestRevokedCertificateLosesItsConnectionsAndALaterOneIsAdmitted(t *testing.T) {
 	c := startCluster(t, fabric.Config{})
 	revoke := func(kept []byte) {

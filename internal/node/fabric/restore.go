@@ -1,6 +1,8 @@
 package fabric
 
 import (
+	"math"
+
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/document"
 	"github.com/bivane/fabric/internal/format/version"
@@ -55,5 +57,14 @@ func (f *Fabric) isRestoring(key string, state *wire.ReplicaState) bool {
 		return false
 	}
 	replica := f.engine.Load(key)
-	return replica != nil && replica.StateMachine().(*document.Split).IsRestoring()
+	if replica == nil || !replica.StateMachine().(*document.Split).IsRestoring() {
+		return false
+	}
+	// A crash can lose the commit index of the last part. The next owner applies that part, or discards it.
+	hasLastPart := false
+	replica.ScanUnappliedCommands(math.MaxInt, func(entry *wire.Entry) { hasLastPart = hasLastPart || document.IsLastPartEntry(entry) })
+	if hasLastPart {
+		replica.AwaitOwnerForSweep(func() {})
+	}
+	return !hasLastPart
 }

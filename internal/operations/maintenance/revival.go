@@ -43,6 +43,17 @@ func (i *inspection) concludeInspection(answers []*answer, shouldRevive bool, do
 		})
 		return
 	}
+	hasRecovered := func(member *wire.Member) bool { return i.findAnswer(member).report.GetIntact() }
+	if configuration := i.newest.Configuration; isIntact && !configuration.Deleted && !location.HasQuorum(configuration, hasRecovered) {
+		// A quorum exists, but its restarted replicas may wait for a node or a home shard (I8).
+		i.Router.Submit(i.key, wire.NewLocateRequest(), func(response *wire.Response, _ *link.Peer) {
+			if response.Error.IsRetryable() {
+				diagnosis = newUndecided("it does not serve: %s", response.Error.Message)
+			}
+			done(diagnosis)
+		})
+		return
+	}
 	isUndecided := diagnosis.Condition == wire.Condition_CONDITION_UNDECIDED
 	if isIntact || isUndecided && (i.isRepeated || !location.IsShardKey(i.key)) {
 		done(diagnosis)

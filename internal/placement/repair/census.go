@@ -20,6 +20,8 @@ type Census struct {
 	AtRiskGroups int
 	// MovingGroups have a move that their voters, which are all stopping, can still end.
 	MovingGroups int
+	// ResidencyShortage is why a labelled document that must leave this node or be repaired has too few failure domains, or nil.
+	ResidencyShortage error
 	// CoVoters holds, by name, the other nodes whose voters were counted as available.
 	CoVoters        map[string]CoVoter
 	cutLinksVersion uint64
@@ -52,6 +54,7 @@ type censusSweep struct {
 	sweep           *catalog.Sweep
 	census          Census
 	waiting, served []func(Census)
+	isLabelChecked  map[string]bool
 }
 
 // TakeCensus counts the node's groups. Concurrent calls share one pass.
@@ -63,6 +66,7 @@ func (r *Repairer) TakeCensus(done func(Census)) {
 // StartPass implements catalog.SweepHandler.
 func (c *censusSweep) StartPass() {
 	c.census, c.served, c.waiting = Census{CoVoters: map[string]CoVoter{}}, c.waiting, nil
+	c.isLabelChecked = map[string]bool{}
 	c.census.cutLinksVersion = c.repairer.Recovery.GetCutLinksVersion()
 }
 
@@ -127,6 +131,14 @@ func (r *Repairer) canEndMoveBeforeStop(state *wire.ReplicaState) bool {
 		})
 }
 
+// checkResidency asks the placer about label, which may be empty, once in a pass.
+func (c *censusSweep) checkResidency(label string) {
+	if label != "" && c.census.ResidencyShortage == nil && !c.isLabelChecked[label] {
+		c.isLabelChecked[label] = true
+		c.census.ResidencyShortage = c.repairer.Placer.CheckDomainCount(c.repairer.GetVoterTarget(), label)
+	}
+}
+
 // VisitReplica implements catalog.SweepHandler.
 func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	defer done()
@@ -149,10 +161,13 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 		index := slices.IndexFunc(voters, func(member *wire.Member) bool { return getHealth(member) >= minimum })
 		return index >= 0 && voters[index].ReplicaId == state.ReplicaId
 	}
-	worst := memberHealthy
+	worst, failedCount := memberHealthy, 0
 	for _, member := range voters {
 		health := getHealth(member)
 		worst = min(worst, health)
+		if health <= memberDeficient {
+			failedCount++
+		}
 		if name := member.Node.Name; health > memberDiskStalled && member.ReplicaId != state.ReplicaId && !c.census.CoVoters[name].IsServing {
 			peer := r.Links.GetPeer(member.Node)
 			c.census.CoVoters[name] = CoVoter{Peer: peer, IsServing: isServing(member, memberHealthy), diskPressure: peer.GetDiskPressure()}
@@ -180,15 +195,22 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	if isDegraded && isFirst(memberHealthy) {
 		c.census.UnderReplicatedSplits++
 	}
+	if !configuration.Deleted && (isDegraded || r.Overlay.LocalNode().Draining) {
+		c.checkResidency(configuration.Residency)
+	}
 	if !isFirst(memberUnverified) {
 		return
 	}
 	if !location.IsShardKey(key) {
 		c.census.Splits++
 	}
-	switch hasFailedVoter := worst <= memberDeficient; {
-	case (hasFailedVoter || isBlocked) &&
-		!location.HasQuorum(configuration, func(member *wire.Member) bool { return isServing(member, memberBehind) }):
+	// A node says only whether any of its replicas is recovering. Those of a home shard can recover together, so the own one stands for all.
+	hasShardRecovered := location.IsShardKey(key) && !r.Engine.Catalog().IsRecovering(state) && failedCount <= 1
+	canVote := func(member *wire.Member) bool {
+		return isServing(member, memberBehind) || hasShardRecovered && getHealth(member) >= memberBehind
+	}
+	switch hasFailedVoter := failedCount > 0; {
+	case (hasFailedVoter || isBlocked) && !location.HasQuorum(configuration, canVote), AwaitsRevivalRepair(configuration):
 		c.census.UnavailableSplits++
 		r.listUnavailable(&c.census.Inventory, key, configuration, hasFailedVoter)
 	case configuration.CreatedByRestore && !configuration.Deleted && r.IsRestoring(key, state):

@@ -76,13 +76,18 @@ func (r *Repairer) listUnavailable(inventory *Inventory, key string, configurati
 			return ReplicaPresent
 		}
 	})
-	if !hasFailedVoter {
+	if !hasFailedVoter && !AwaitsRevivalRepair(configuration) {
 		split.Condition = ConditionRecoveryBlocked
 	}
 	inventory.Unavailable = AppendUnavailable(inventory.Unavailable, split)
 	if location.IsShardKey(key) {
 		inventory.UnavailableShardCount++
 	}
+}
+
+// AwaitsRevivalRepair reports whether configuration is that of a revived group, which serves nobody until it has further voters.
+func AwaitsRevivalRepair(configuration *wire.Configuration) bool {
+	return !configuration.Deleted && location.HasSingleVoter(configuration)
 }
 
 // Presence says whether a replica can take part in its group.
