@@ -20,13 +20,14 @@ func (l *Listing) selectStoredBy(cutoffMs int64) *Listing {
 
 // ListExpired returns the objects that no state of the document from cutoffMs on needs. It first reads those that replace them.
 func (l *Listing) ListExpired(cutoffMs int64) (expired []*wire.ObjectName, err error) {
+	timelines := l.listTimelines()
 	l = l.selectStoredBy(cutoffMs)
-	var minGeneration uint64
 	for _, t := range l.listTimelines() {
-		base := t.findBase(cutoffMs)
-		if t.generation < minGeneration {
+		// Until its own base is old enough, a revived history needs an earlier base than its ancestor does.
+		if t.generation < timelines[0].generation {
 			continue
 		}
+		base := t.findBase(cutoffMs)
 		superseded, err := t.listSuperseded(base.GetFirstIndex(), cutoffMs)
 		if err != nil {
 			return nil, err
@@ -35,7 +36,6 @@ func (l *Listing) ListExpired(cutoffMs int64) (expired []*wire.ObjectName, err e
 			continue
 		}
 		// Only a later generation is known to have replaced another history.
-		minGeneration = t.generation
 		replaced := selectNames(l.names, func(name *wire.ObjectName) bool {
 			switch {
 			case name.Kind == wire.ObjectKind_OBJECT_KIND_TOMBSTONE || name.HistoryId != t.historyID:

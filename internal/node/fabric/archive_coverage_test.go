@@ -309,3 +309,23 @@ func TestRestoreSkipsALaterDocumentWhoseEmptyUploadPrecedesAGap(t *testing.T) {
 	})))
 	require.Contains(t, strings.Join(c.restoreArchive(c.Objects, beforeMs, "undo/"), ""), "it did not exist at that time")
 }
+
+func TestExpiryKeepsTheBaseThatARevivedHistoryNeeds(t *testing.T) {
+	t.Parallel()
+	c := startSites(&cluster{t: t, archiveConfig: archive.Config{Interval: time.Hour, HistoryRetention: time.Minute, DeletedRetention: longRetention}}, 2*sitesPerArea, farRTT)
+	// Each edit carries the mark of the previous upload, so the survivor lacks only that of the last one.
+	for seq := uint64(1); seq <= 3; seq++ {
+		c.appendEdits(0, seq, "a")
+		c.writeSnapshot(seq, fmt.Sprint("S", seq))
+		c.flushArchive()
+	}
+	c.RunFor(time.Second)
+	c.reviveDocument([]*world.Node{c.listHolders()[0], c.listHolders()[1]})
+	c.RunFor(10 * time.Second)
+	c.appendEdits(2, 4, "b")
+	beforeMs := c.markTime()
+	c.appendEdits(2, 5, "c")
+	c.flushArchive()
+	c.RunFor(58 * time.Second)
+	c.requireRestored(beforeMs, "S3", "b")
+}

@@ -36,6 +36,8 @@ type modelState struct {
 	edits []string
 	// isAmbiguous is set between a revival that has discarded archived changes and the next change.
 	isAmbiguous bool
+	// isDiscarded is set if a revival has discarded the last edit.
+	isDiscarded bool
 }
 
 func (s modelState) listContents() []string {
@@ -208,7 +210,7 @@ func (m *archiveModel) revive() {
 		survivor.Crash()
 		m.appendEdit()
 		m.flush()
-		m.states[len(m.states)-1].isAmbiguous = true
+		m.states[len(m.states)-1].isAmbiguous, m.states[len(m.states)-1].isDiscarded = true, true
 		defer m.addState(state)
 	}
 	for _, node := range lost {
@@ -318,7 +320,10 @@ func (m *archiveModel) checkVersion(store *world.ObjectStore, head *wire.History
 func (m *archiveModel) checkRestore(store *world.ObjectStore, state modelState, isDamaged bool) {
 	actual, failure := m.restoreContents(store, state.timeMs)
 	if failure == "" {
-		require.True(m.t, slices.Equal(state.listContents(), actual), "expected %.8q, actual %.8q", state.listContents(), actual)
+		// Once the archive no longer has an edit that a revival has discarded, nothing tells of it.
+		expected := state.listContents()
+		isRevivedState := state.isDiscarded && !m.isRetained(state.timeMs) && slices.Equal(expected[:len(expected)-1], actual)
+		require.True(m.t, slices.Equal(expected, actual) || isRevivedState, "expected %.8q, actual %.8q", state.listContents(), actual)
 	} else if !isDamaged && m.isRetained(state.timeMs) && (!state.isAmbiguous || !strings.Contains(failure, "a revival has discarded")) {
 		require.Fail(m.t, failure, "at %d, expected %.8q", state.timeMs, state.listContents())
 	}
