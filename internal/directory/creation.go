@@ -48,6 +48,7 @@ func (d *Directory) CreateDocument(creation routing.Creation, done func(*wire.Re
 		}
 		group := &wire.KeyedRecord{Key: creation.Key, Record: d.newFirstRecord(creation.Key, members)}
 		group.Record.Configuration.CreatedByRestore = creation.Creator.GetRestore() != nil
+		group.Record.Configuration.CreatedByCopy = creation.Creator.GetRestore().IsUnfinishedCopy()
 		group.Record.Configuration.RequestId = creation.Creator.GetRequestId()
 		group.Record.Configuration.Residency = residency
 		// The next attempt chooses another node in place of one whose disk has stalled.

@@ -40,10 +40,23 @@ func isUnfinishedBackup(last *wire.Restore) bool {
 // getMinGeneration returns wire.Restore.MinGeneration for the next part that the owner accepts.
 func (s *Split) getMinGeneration() uint64 {
 	last := s.pipeline.state.Restore
-	if last.IsLastPart() {
-		return s.log.Configuration().Generation + 1
+	if configuration := s.log.Configuration(); last.IsLastPart() || last == nil && !configuration.CreatedByRestore {
+		return configuration.Generation + 1
 	}
 	return last.GetMinGeneration()
+}
+
+// getUnfinishedCopy returns the latest applied part of an unfinished copy, or nil. A copy that has created the document
+// and has no part yet counts as aborted: it has decided nothing, and nothing shows whether it still runs.
+func (s *Split) getUnfinishedCopy() *wire.Restore {
+	switch last, configuration := s.state.Restore, s.log.Configuration(); {
+	case last.IsUnfinishedCopy():
+		return last
+	case last == nil && configuration.CreatedByCopy && configuration.Generation == 0:
+		return &wire.Restore{PartCount: 2, Source: &wire.CopySource{}}
+	default:
+		return nil
+	}
 }
 
 // NeedsNextGeneration reports whether an unfinished copy has replaced an empty document, whose history has not ended yet.
@@ -80,15 +93,15 @@ func (s *Split) discardCopy(index uint64) {
 }
 
 func (s *Split) buildRestoreStatus(state *wire.DocumentState) *wire.RestoreStatus {
-	return &wire.RestoreStatus{LastPart: state.Restore, Seq: state.Seq, IsAbandoned: s.isCopyAbandoned(state)}
+	return &wire.RestoreStatus{LastPart: state.Restore, Seq: state.Seq, IsAbandoned: s.isCopyAbandoned(state.Restore, state.TimeMs)}
 }
 
-func (s *Split) isCopyAbandoned(state *wire.DocumentState) bool {
-	if !state.Restore.IsUnfinishedCopy() || s.pipeline != nil && (s.pipeline.staging != nil || len(s.pipeline.batches) > 0) {
+func (s *Split) isCopyAbandoned(last *wire.Restore, timeMs int64) bool {
+	if !last.IsUnfinishedCopy() || s.pipeline != nil && (s.pipeline.staging != nil || len(s.pipeline.batches) > 0) {
 		return false
 	}
-	// After a change of the owner, state.TimeMs may be ahead of its clock.
-	return state.Restore.Source.SizeVT() == 0 || s.env.Clock.AgreedTime().Sub(time.UnixMilli(state.TimeMs)).Abs() >= copyTimeout
+	// After a change of the owner, timeMs may be ahead of its clock.
+	return last.Source.SizeVT() == 0 || s.env.Clock.AgreedTime().Sub(time.UnixMilli(timeMs)).Abs() >= copyTimeout
 }
 
 // ConfirmRestoreStatus answers wire.Restore.IsQuery.
@@ -98,9 +111,9 @@ func (s *Split) ConfirmRestoreStatus(reply func(*wire.Response)) {
 
 // isMissingFor reports whether request must find no document, because only an unfinished copy has created it.
 func (s *Split) isMissingFor(request *wire.Read) bool {
-	last := s.state.Restore
+	last := s.getUnfinishedCopy()
 	isPlainRead := !request.Create && request.GetFlags() == 0 && request.Backup == nil
-	return isPlainRead && last.IsUnfinishedCopy() && last.MinGeneration == 0 && s.log.Configuration().Generation == 0
+	return isPlainRead && last != nil && last.MinGeneration == 0 && s.log.Configuration().Generation == 0
 }
 
 // checkReadable is checkRestored for a read.
@@ -114,8 +127,8 @@ func (s *Split) checkReadable(request *wire.Read) *wire.Error {
 // InterceptDuringCopy replies and returns true if request needs a document that an unfinished copy holds.
 // If that copy is abandoned, it leaves an empty document, and has the router repeat the request.
 func (s *Split) InterceptDuringCopy(request *wire.Request, reply func(*wire.Response)) bool {
-	last := s.state.Restore
-	if !last.IsUnfinishedCopy() {
+	last := s.getUnfinishedCopy()
+	if last == nil {
 		return false
 	}
 	switch operation := request.Operation.(type) {
@@ -131,7 +144,7 @@ func (s *Split) InterceptDuringCopy(request *wire.Request, reply func(*wire.Resp
 	default:
 		return false
 	}
-	if !s.isCopyAbandoned(&s.state) {
+	if !s.isCopyAbandoned(last, s.state.TimeMs) {
 		reply(&wire.Response{Error: s.checkRestored()})
 		return true
 	}

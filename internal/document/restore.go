@@ -14,7 +14,9 @@ func (s *Split) checkRestored() *wire.Error {
 	applied := s.state.Restore
 	hasStarted := applied != nil || s.log.Configuration().CreatedByRestore ||
 		s.pipeline != nil && (s.pipeline.state.Restore != nil || s.pipeline.isReservedForRestore)
-	if !hasStarted || applied.IsLastPart() {
+	// A copy may discard every edit that follows its reservation, which can follow a last part.
+	isReserved := s.pipeline != nil && s.pipeline.state.Restore.IsUnfinishedCopy()
+	if !hasStarted || applied.IsLastPart() && !isReserved {
 		return nil
 	}
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE,

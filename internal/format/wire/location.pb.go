@@ -282,7 +282,9 @@ type Configuration struct {
 	// If not empty, every member is on a node with this label. It never changes, and needs cluster version 5.
 	Residency string `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
 	// Set with deleted, unless the document was lost or a release before 0.4.1 has deleted it.
-	Deletion      *Deletion `protobuf:"bytes,600,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	Deletion *Deletion `protobuf:"bytes,600,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	// The restore that has created generation 0 is a copy that a client may discard. It needs cluster version 6.
+	CreatedByCopy bool `protobuf:"varint,640,opt,name=created_by_copy,json=createdByCopy,proto3" json:"created_by_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +457,13 @@ func (x *Configuration) GetDeletion() *Deletion {
 		return x.Deletion
 	}
 	return nil
+}
+
+func (x *Configuration) GetCreatedByCopy() bool {
+	if x != nil {
+		return x.CreatedByCopy
+	}
+	return false
 }
 
 // Deletion names the last change of a deleted document, so that a restore can tell whether the archive has it.
@@ -947,7 +956,7 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12(\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x14.bivane.wire.v1.RoleR\x04role\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\x12,\n" +
-	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\xb1\x06\n" +
+	"\x12allocation_unix_ms\x18\x06 \x01(\x03R\x10allocationUnixMs\"\xda\x06\n" +
 	"\rConfiguration\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
@@ -974,7 +983,8 @@ const file_bivane_wire_v1_location_proto_rawDesc = "" +
 	"\vshard_guard\x18\x90\x03 \x01(\v2\x1a.bivane.wire.v1.ShardGuardR\n" +
 	"shardGuard\x12\x1d\n" +
 	"\tresidency\x18\xf4\x03 \x01(\tR\tresidency\x125\n" +
-	"\bdeletion\x18\xd8\x04 \x01(\v2\x18.bivane.wire.v1.DeletionR\bdeletion\"y\n" +
+	"\bdeletion\x18\xd8\x04 \x01(\v2\x18.bivane.wire.v1.DeletionR\bdeletion\x12'\n" +
+	"\x0fcreated_by_copy\x18\x80\x05 \x01(\bR\rcreatedByCopy\"y\n" +
 	"\bDeletion\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +

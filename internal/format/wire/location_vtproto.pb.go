@@ -80,6 +80,7 @@ func (m *Configuration) CloneVT() *Configuration {
 	r.ShardGuard = m.ShardGuard.CloneVT()
 	r.Residency = m.Residency
 	r.Deletion = m.Deletion.CloneVT()
+	r.CreatedByCopy = m.CreatedByCopy
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -449,6 +450,18 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreatedByCopy {
+		i--
+		if m.CreatedByCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Deletion != nil {
 		size, err := m.Deletion.MarshalToSizedBufferVT(dAtA[:i])
@@ -1216,6 +1229,9 @@ func (m *Configuration) SizeVT() (n int) {
 	if m.Deletion != nil {
 		l = m.Deletion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CreatedByCopy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2315,6 +2331,26 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedByCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CreatedByCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,11 +12,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/client/protocol"
+	"github.com/bivane/fabric/internal/directory"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/copying"
 	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/testbed"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -319,4 +323,61 @@ func TestAbandonedCopyDoesNotBlockAReadThatSetsAFlag(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	require.Nil(t, c.submitRequest(6, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{KeepDeleted: true}}}).Error)
 	require.Equal(t, protocol.CodeUnavailable, first.finish())
+}
+
+// journal/bugs/copy-discards-acknowledged-edit.md
+func TestAppendBehindAnUncommittedReservationIsRefused(t *testing.T) {
+	c := newCluster(t)
+	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Restore{Restore: &wire.Restore{RestoreId: 1, PartCount: 1}}}).Error)
+	c.appendTo(sourceID, 1, "a")
+	run := c.startCopy(copying.Request{})
+	for run.next.request.GetRestore() == nil || run.next.request.GetRestore().ReplacedRunId == nil {
+		run.runSteps(1)
+	}
+	var reserved *wire.Response
+	testbed.ConnectTo(c.getSiteNodes(0)[0]).Submit(documentID, run.next.request, func(response *wire.Response) { reserved = response })
+	c.RunFor(time.Millisecond) // The reservation reaches the owner, which is in this site.
+	require.Nil(t, reserved)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_UNAVAILABLE, c.submitAppend(0, newAppend(1, "discarded")).Error.GetCode())
+	c.RunUntil(time.Minute, func() bool { return reserved != nil })
+	run.next.done(reserved.CloneVT())
+	run.receiveStep()
+	require.Equal(t, "created", run.finish())
+	require.Equal(t, []string{"a"}, c.readEdits(6, 0))
+}
+
+// journal/bugs/copy-blocks-target-before-reservation.md
+func TestCopyThatStopsAfterRegisteringItsHistoryDoesNotBlockAWriter(t *testing.T) {
+	for _, isExisting := range []bool{false, true} {
+		t.Run(fmt.Sprint(isExisting), func(t *testing.T) {
+			c := newCluster(t)
+			if isExisting {
+				c.createEmptyDocument()
+			}
+			gateway := c.getSiteNodes(6)[0]
+			// A reservation in an existing document starts the next generation only with the copy's next request.
+			for range 2 {
+				reservation := &wire.Restore{RestoreId: 1, RunId: 1, PartCount: 2, IsCopy: true, Source: &wire.CopySource{Seq: 1}}
+				testbed.ConnectTo(gateway).Submit(documentID, &wire.Request{Operation: &wire.Request_Restore{Restore: reservation}}, func(*wire.Response) {})
+				c.RunUntil(time.Second, c.hasRegisteredRestore)
+			}
+			require.True(t, c.hasRegisteredRestore())
+			for _, node := range c.getSiteNodes(6) {
+				node.Crash()
+			}
+			c.RunFor(15 * time.Second)
+			require.EqualValues(t, 1, c.appendEdits(0, 1, "new")[0].FirstSeq)
+			require.Equal(t, []string{"new"}, c.readEdits(1, 0))
+		})
+	}
+}
+
+func (c *cluster) hasRegisteredRestore() bool {
+	key := location.DocumentKey(documentID)
+	return slices.ContainsFunc(c.Nodes(), func(node *world.Node) bool {
+		if replica := getFabric(node).Engine().Find(location.HomeShardKey(key)); replica != nil {
+			return replica.StateMachine().(*directory.Shard).FindRecord(key).GetConfiguration().GetCreatedByRestore()
+		}
+		return false
+	})
 }

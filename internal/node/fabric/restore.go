@@ -19,7 +19,8 @@ func (w wiring) restorePart(replica *replication.Replica, split *document.Split,
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has not learned of cluster version 6 yet", w.env.Self.Name))
 	case split.NeedsNextGeneration():
 		w.startRestoredHistory(replica, split, reply)
-	case !split.IsFirstPart(request):
+	case !split.IsFirstPart(request), request.IsUnfinishedCopy() && request.Part == nil:
+		// A copy's reservation precedes the next generation, so that a client can discard the copy at every step.
 		split.Restore(request, reply)
 	case !configuration.CreatedByRestore:
 		w.startRestoredHistory(replica, split, reply)
