@@ -59,7 +59,13 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 	if request.Parking != nil && author.getNextClientSeq() == 1 {
 		response.IsParked, failure = s.pipeline.parkAppend(arrival)
 	}
+	maxSearchedCount := s.pipeline.countSearchedRuns() + maxSelectionVisitCount
 	for offset := 0; failure == nil && !response.IsParked && offset < len(request.Edits); offset++ {
+		// Each edit may search every pending run. The retry skips the edits that are ordered.
+		if s.pipeline.countSearchedRuns() > maxSearchedCount {
+			failure = errIndexBehind
+			break
+		}
 		var seq uint64
 		if seq, failure = s.orderEdit(author, request.FirstClientSeq+uint64(offset), request.Edits[offset], arrival); failure == nil {
 			pending.addAck(seq)

@@ -47,6 +47,8 @@ type yjsIndex struct {
 	seq, snapshotIndex uint64
 	// hasOtherData is set if one of them is neither empty nor a Yjs update.
 	hasOtherData bool
+	// chargedRunCount is the part of the frontier's searched runs that TakeSearchCost has returned.
+	chargedRunCount int
 	// unsavedBytes is what the frontier has received since its last checkpoint, which had checkpointBytes.
 	unsavedBytes, checkpointBytes int
 	// large is nil unless a snapshot or an edit that has parts is being read.
@@ -74,7 +76,17 @@ func (s *Split) TakeSearchCost() time.Duration {
 	if s.pipeline == nil || s.pipeline.index == nil {
 		return 0
 	}
-	return time.Duration(s.pipeline.index.frontier.TakeSearchedRunCount()) * runSearchCost
+	x := s.pipeline.index
+	runCount := x.frontier.CountSearchedRuns() - x.chargedRunCount
+	x.chargedRunCount += runCount
+	return time.Duration(runCount) * runSearchCost
+}
+
+func (p *pipeline) countSearchedRuns() int {
+	if p.index == nil {
+		return 0
+	}
+	return p.index.frontier.CountSearchedRuns()
 }
 
 // getIndex requires a finalized cluster version, because the index proposes checkpoints and releases.

@@ -181,13 +181,38 @@ func TestOneEditCannotExceedTheLimitOfPendingInsertions(t *testing.T) {
 	f.requireAppend(codeOK, yjstest.EncodeClients(100_000, maxRunCount+1, 1, 0))
 }
 
-func TestRefusedEditCostsItsSearchOfPendingInsertions(t *testing.T) {
-	const firstClient, chainLength = 100, 10_000
-	f, chain := newFixture(t), yjstest.Encode(chainLength)
+// encodeChain returns insertions by the chainLength clients after firstClient, each of which follows that of the client before it.
+func encodeChain(firstClient, chainLength int) []byte {
+	chain := yjstest.Encode(chainLength)
 	for client := firstClient; client < firstClient+chainLength; client++ {
 		chain = append(chain, yjstest.Encode(1, client+1, 0, byte(0x84), client, 0, "x")...)
 	}
-	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"), append(chain, 0))
+	return append(chain, 0)
+}
+
+func TestAppendSearchesPendingInsertionsOnceInATurn(t *testing.T) {
+	const firstClient, editCount = 100, 4
+	const chainLength = 1<<16 - editCount
+	f := newFixture(t)
+	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"), encodeChain(firstClient, chainLength))
+	var edits [][]byte
+	for index := range editCount {
+		// With the applicable insertions, only a search shows that the edit stays within the limit of pending runs.
+		pending := encodeInsertionAfter(10+index, 0, "y", firstClient+chainLength, 0)
+		edits = append(edits, yjs.MergeValidUpdates([][]byte{pending, yjstest.EncodeClients(20, editCount, 1, 0)}))
+	}
+	request := f.newAppend(edits...)
+	f.Split.Append(request, func(*wire.Response) {})
+	f.RunUntilIdle()
+	require.Equal(t, edits[:1], f.listData(2))
+	require.Nil(t, f.Append(request).Error)
+	require.Equal(t, edits, f.listData(2))
+}
+
+func TestRefusedEditCostsItsSearchOfPendingInsertions(t *testing.T) {
+	const firstClient, chainLength = 100, 10_000
+	f := newFixture(t)
+	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"), encodeChain(firstClient, chainLength))
 	f.Split.TakeSearchCost()
 	f.requireAppend(codeMissingDependency, encodeReplacement(firstClient+chainLength, 1, "y"))
 	require.Greater(t, f.Split.TakeSearchCost(), time.Millisecond)

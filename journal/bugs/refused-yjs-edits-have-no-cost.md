@@ -11,3 +11,9 @@
 **Cost.** None for a keystroke, which needs no search. One search is still one turn: in one run of that test, the other tenant's appends took 20 ms at the median and at most 216 ms.
 
 **Test.** `TestRefusedEditCostsItsSearchOfPendingInsertions` checks the cost. Only the run on real processes has checked its effect on the share.
+
+## One append with many searches
+
+Near the limit of pending runs, a valid edit may need that search too. One append of 256 such edits blocked the owner for over 6 s, and was not stored.
+An append now stops after an edit at which its searches have passed 16,384 runs, and its router sends it again. `TestAppendSearchesPendingInsertionsOnceInATurn` checks that.
+In one run of that test, the other tenant's appends took at most 70 ms. The append stored 18 edits by its deadline, so its client must retry the rest.

@@ -15,7 +15,7 @@ type Frontier struct {
 	pendingRunCount int
 	// waiters has each client with a pending run at its clock exactly once, under the client of a dependency that the run lacks.
 	waiters map[uint64]*waiterHeap
-	// searchedRunCount is the result of the next TakeSearchedRunCount.
+	// searchedRunCount is the result of CountSearchedRuns.
 	searchedRunCount int
 }
 
@@ -30,11 +30,8 @@ func (f *Frontier) StateVector() StateVector { return f.clocks }
 // CountPendingRuns returns the number of separate runs of pending elements.
 func (f *Frontier) CountPendingRuns() int { return f.pendingRunCount }
 
-// TakeSearchedRunCount returns the number of runs that checks of updates have looked up since its last call.
-func (f *Frontier) TakeSearchedRunCount() (runCount int) {
-	runCount, f.searchedRunCount = f.searchedRunCount, 0
-	return runCount
-}
+// CountSearchedRuns returns the number of runs that checks of updates have looked up so far.
+func (f *Frontier) CountSearchedRuns() int { return f.searchedRunCount }
 
 // isDirect reports whether all insertions of update follow from the state vector alone, as those of a keystroke do.
 func (f *Frontier) isDirect(update *Footprint) bool {
