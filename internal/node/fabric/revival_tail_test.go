@@ -55,12 +55,27 @@ func TestDeletionOfALostDocumentHeedsItsConditions(t *testing.T) {
 	c.declareNodesLost(holders)
 	otherHistory, otherLabel := newDeleteRequest(), newDeleteRequest()
 	otherHistory.HistoryId, otherLabel.Residency = location.GetHistoryID(lost.Configuration)+1, &wire.Residency{Label: insideLabel, IsRequired: true}
-	for _, request := range []*wire.Request{otherHistory, otherLabel} {
-		require.True(t, c.submitRequest(0, request).Error.GetIsDocumentLost(), "%v", request)
-	}
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_HISTORY_CHANGED, c.submitRequest(0, otherHistory).Error.GetCode())
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_RESIDENCY_CONFLICT, c.submitRequest(0, otherLabel).Error.GetCode())
+	require.True(t, c.submitRequest(0, newAppendRequest(newAppend(2, "b"))).Error.GetIsDocumentLost())
 	matching := newDeleteRequest()
 	matching.HistoryId = location.GetHistoryID(lost.Configuration)
 	require.Nil(t, c.submitRequest(0, matching).Error)
+}
+
+func TestRefusedDeletionOfALostDocumentFailsNoConcurrentRequest(t *testing.T) {
+	c := newCluster(t)
+	holders, lost := c.crashAllHolders()
+	c.declareNodesLost(holders)
+	gateway := c.Nodes()[slices.IndexFunc(c.Nodes(), (*world.Node).IsRunning)]
+	otherHistory := newDeleteRequest()
+	otherHistory.HistoryId = location.GetHistoryID(lost.Configuration) + 1
+	var refusal *wire.Error
+	gateway.Do(func() {
+		getFabric(gateway).Service().Submit(documentID, otherHistory, func(response *wire.Response) { refusal = response.Error })
+	})
+	require.Nil(t, c.Submit(gateway, documentID, newDeleteRequest()).Error)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_HISTORY_CHANGED, refusal.GetCode())
 }
 
 func TestRevivedOpenDocumentIsListedWithItsSeq(t *testing.T) {

@@ -56,8 +56,12 @@ func (e *Executor) ResolveLoss(loss directory.Loss, request *wire.Request, done 
 			refuse("the document has no quorum, but node %q has a replica: run `bivane revive`", diagnosis.Survivor)
 		case failure == nil:
 			refuse("no replica of the document survives on the nodes %q: bring back one of their disks, or remove all of them", diagnosis.LostNodes)
-		case request.GetDelete() != nil && meetsConditions(request, loss.Newest.Configuration):
-			e.deleteLostDocument(loss, done)
+		case request.GetDelete() != nil:
+			if refusal := checkConditions(request, loss.Newest.Configuration); refusal != nil {
+				done(loss.Newest, refusal)
+			} else {
+				e.deleteLostDocument(loss, done)
+			}
 		case request.GetRestore() != nil:
 			e.Directory.ReplaceLostDocument(loss, done)
 		default:
@@ -67,7 +71,10 @@ func (e *Executor) ResolveLoss(loss directory.Loss, request *wire.Request, done 
 	started.queryMembers()
 }
 
-// meetsConditions makes the checks of history_id and of the residency that an owner would make.
-func meetsConditions(request *wire.Request, configuration *wire.Configuration) bool {
-	return (request.HistoryId == 0 || request.HistoryId == location.GetHistoryID(configuration)) && request.Residency.CheckDocument(configuration.Residency) == nil
+// checkConditions makes the checks of history_id and of the residency that an owner would make.
+func checkConditions(request *wire.Request, configuration *wire.Configuration) *wire.Error {
+	if request.HistoryId != 0 && request.HistoryId != location.GetHistoryID(configuration) {
+		return wire.NewHistoryChange(request.HistoryId)
+	}
+	return request.Residency.CheckDocument(configuration.Residency)
 }

@@ -24,6 +24,11 @@ func (t *route) resolveLoss(registered *wire.Record, requests []*pendingRequest)
 	t.lookup.outstandingCount++
 	t.router.handler.ResolveLoss(t.key, t.record, registered, replacer, func(record *wire.Record, failure *wire.Error) {
 		t.lookup.outstandingCount--
+		if code := failure.GetCode(); code == wire.ErrorCode_ERROR_CODE_HISTORY_CHANGED || code == wire.ErrorCode_ERROR_CODE_RESIDENCY_CONFLICT {
+			// This refuses replacer alone. If that is newer than the read, it may name the history of a restore that the read has missed.
+			t.failRequests(slices.DeleteFunc(requests, func(pending *pendingRequest) bool { return pending.request != replacer }), failure)
+			failure = nil
+		}
 		t.failures.cause = cmp.Or(failure, t.failures.cause)
 		if failure.GetIsDocumentLost() {
 			t.failRequests(requests, failure)

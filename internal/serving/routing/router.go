@@ -41,7 +41,7 @@ type Handler interface {
 	// CreateDocument creates the document unless it exists, and returns its record.
 	CreateDocument(creation Creation, done func(*wire.Record, *wire.Error))
 	// ResolveLoss returns known, which is not older than registered, a newer record, or the error of a lost
-	// document. It replaces a lost document if replacer is not nil.
+	// document. It replaces a lost document if replacer is not nil, or returns the refusal of replacer's history ID or residency.
 	ResolveLoss(key string, known, registered *wire.Record, replacer *wire.Request, done func(*wire.Record, *wire.Error))
 	// DescribeBlockedRecovery returns the error that names what the recovery of key's group waits for, or nil.
 	DescribeBlockedRecovery(key string) *wire.Error
