@@ -161,3 +161,51 @@ func TestChangeArrivesInTimeWhileItsHomeShardHasNoQuorum(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, symptom)
 }
+
+// createBesideItsHomeShard returns a document whose owner and one follower are not voters of its home shard.
+func (c *cluster) createBesideItsHomeShard() (documentID string, owner, follower *world.Node) {
+	hasReplica := func(node *world.Node, key string) bool {
+		return testbed.GetFabric(node).Engine().Catalog().FindState(key) != nil
+	}
+	for _, shardIndex := range shardIndexes {
+		documentID = c.createInShard("team/", shardIndex)
+		others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *world.Node) bool { return hasReplica(node, location.ShardKey(shardIndex)) })
+		for index, node := range others {
+			require.Nil(c.t, c.submitRequest(documentID, &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: node.Self.Site}}}).Error)
+			c.RunFor(5 * time.Second)
+			if hasReplica(others[1-index], location.DocumentKey(documentID)) {
+				return documentID, node, others[1-index]
+			}
+		}
+	}
+	require.FailNow(c.t, "every document has two replicas on voters of its home shard")
+	return "", nil, nil
+}
+
+// journal/bugs/feed-lags-behind-a-partial-partition.md
+func TestChangeArrivesInTimeWhileItsOwnerCannotReachItsHomeShard(t *testing.T) {
+	c := startCluster(t, 1, false)
+	documentID, owner, gateway := c.createBesideItsHomeShard()
+	keepDocumentOpen := func() { // For 30 s, in which it must be available.
+		for range 6 {
+			c.RunFor(5 * time.Second)
+			require.Nil(t, c.Submit(gateway, documentID, wire.NewLocateRequest()).Error)
+		}
+	}
+	keepDocumentOpen()
+	follower := &consumer{prefix: "team"}
+	require.True(t, c.pollOnce(gateway, follower, documentID))
+	c.Block(func(from, to *world.Node) bool {
+		return from == owner && to != gateway || to == owner && from != gateway
+	})
+	edit := &wire.Append{ClientId: "writer", FirstClientSeq: 1, Edits: [][]byte{{1}}}
+	require.Nil(t, c.Submit(gateway, documentID, &wire.Request{Operation: &wire.Request_Append{Append: edit}}).Error)
+	keepDocumentOpen()
+	request, _ := convert.NewListRequest("team", "", 0)
+	require.Nil(t, c.Submit(gateway, "team", request).Error)
+	var symptom error
+	if !c.pollOnce(gateway, follower, documentID) {
+		symptom = errors.New("the feed lacks an edit 30 s after its ack")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
