@@ -31,3 +31,8 @@ Never renewing the count needs no clock, but a plain move would then get a 503 w
 later move's answer. `fence_count` still needs no clock.
 
 A request that is delayed before it reaches any node has the same bytes and arrival as a new one. No rule of a node can exclude it, unless the client has passed a count.
+
+## Still open
+
+The rule depends on clocks, against I1. An independent test set the clock of the abandoned move's node 8 s ahead, which the agreement of clocks does not correct. That move then undid the later one in 2 of 2 trials, and in 0 of 2 with a right clock.
+`TestStartedMoveAtANodeWithAFastClockDoesNotUndoALaterMove` is expected to fail.

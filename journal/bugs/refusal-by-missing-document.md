@@ -23,3 +23,8 @@ Without a stored trace or a 503, only time distinguishes a delayed attempt from 
 and gets one 503 if the lookup needs over 2 s. Sessions and requests with `history_id` are not affected.
 
 **Tests.** `TestStartedAttemptHasNoEffectAfterAMissingDocumentRefusesItsRepetition`, which was expected to fail, and `TestMissingDocumentRefusesNoRepetitionOfAnAttemptThatFindsIt`.
+
+## Still open
+
+The rule depends on clocks, against I1. A suspended machine's monotonic clock can stop, so its attempt still seems younger than 2 s when it resumes, finds the new document, and is stored.
+An independent test showed that in the simulation: `TestAttemptAtANodeWithAStoppedClockHasNoEffectAfterItsRepetitionIsRefused` is expected to fail. A pause during which the clock runs is safe.

@@ -19,8 +19,8 @@ import (
 // client_id, all attempts must therefore use one generated ID. A request publishes its ID in the document's log before
 // it answers in_progress, and each request looks for such an ID before it generates one.
 const (
-	// publicationDelay spares a fast append two commits, and leaves most of the deadline to the publication.
-	publicationDelay = 1500 * time.Millisecond
+	// An append that ends within publicationDelay needs no publication and no claim. A publication takes one round trip.
+	publicationDelay = 3 * time.Second
 	// minClaimDuration is added to the time that a claim is expected to need.
 	minClaimDuration = 250 * time.Millisecond
 )
@@ -94,7 +94,7 @@ func (a *anonymousAppend) serveNextJob() (isAnswered bool, failure *protocol.Err
 // startAppend continues the edit of an earlier attempt if the document knows of one, and otherwise starts a new edit.
 func (a *anonymousAppend) startAppend() (*job, *protocol.Error) {
 	shared := &sharedAppend{clientID: service.MakeRequestClientID(rand.Text()), claimID: mathrand.Uint64() | 1}
-	found, failure := a.submitCommand(wire.AttemptCommand_ATTEMPT_COMMAND_FIND, shared)
+	found, failure := a.submitCommandSince(a.receivedAt, wire.AttemptCommand_ATTEMPT_COMMAND_FIND, shared)
 	if failure != nil {
 		return nil, newAppendResult(found, failure, a.conflict).failure
 	}
@@ -121,11 +121,15 @@ func (a *anonymousAppend) startAppend() (*job, *protocol.Error) {
 // awaitResult returns nil once awaited has its result, and there is time to claim it. It returns in_progress only
 // if a repetition at any node finds the edit.
 func (a *anonymousAppend) awaitResult(awaited *job) *protocol.Error {
-	shared, publicationTimer := awaited.shared, time.NewTimer(time.Until(a.receivedAt.Add(publicationDelay)))
+	shared, startedAt := awaited.shared, time.Now()
+	publicationTimer := time.NewTimer(time.Until(a.receivedAt.Add(publicationDelay)))
 	defer publicationTimer.Stop()
 	select {
 	case <-awaited.done:
-		if shared.isPublished || !shared.mayBePublished {
+		if shared.isPublished {
+			return a.checkClaimDeadline(awaited, startedAt)
+		}
+		if !shared.mayBePublished {
 			return nil
 		}
 	case <-publicationTimer.C:
@@ -148,11 +152,18 @@ func (a *anonymousAppend) awaitResult(awaited *job) *protocol.Error {
 			return failure
 		}
 	}
-	if failure := a.awaitJob(awaited); failure != nil || awaited.result.failure != nil {
+	if failure := a.awaitJob(awaited); failure != nil {
 		return failure
 	}
-	if time.Since(a.receivedAt)+a.commandDuration+minClaimDuration > timeouts.RequestDeadline {
-		return newInProgressError() // After the timeout of a claim, the outcome would be unknown.
+	return a.checkClaimDeadline(awaited, startedAt)
+}
+
+// checkClaimDeadline returns in_progress if the claim of a finished job's ack may time out, which would leave the outcome
+// unknown. The wait for the edit since waitStartedAt estimates one commit, and the claim's may follow another one.
+func (a *anonymousAppend) checkClaimDeadline(finished *job, waitStartedAt time.Time) *protocol.Error {
+	claimDuration := max(a.commandDuration, 2*time.Since(waitStartedAt)) + minClaimDuration
+	if finished.result.failure == nil && time.Since(a.receivedAt)+claimDuration > timeouts.RequestDeadline {
+		return newInProgressError()
 	}
 	return nil
 }
@@ -161,10 +172,15 @@ func newUnknownOutcome(cause string) *protocol.Error {
 	return protocol.NewError(protocol.CodeUnavailable, "the outcome of the append is unknown: %s", cause)
 }
 
+// submitCommand is for a command that follows the edit. It has its own age, because a node refuses to start an old request.
 func (a *anonymousAppend) submitCommand(command wire.AttemptCommand, shared *sharedAppend) (*wire.Response, *protocol.Error) {
+	return a.submitCommandSince(time.Now(), command, shared)
+}
+
+func (a *anonymousAppend) submitCommandSince(since time.Time, command wire.AttemptCommand, shared *sharedAppend) (*wire.Response, *protocol.Error) {
 	startedAt := time.Now()
 	defer func() { a.commandDuration = time.Since(startedAt) }()
-	return a.submitRequest(&wire.Request{Operation: &wire.Request_Append{Append: &wire.Append{
+	return a.submitRequestSince(since, &wire.Request{Operation: &wire.Request_Append{Append: &wire.Append{
 		ClientId: shared.clientID, FirstClientSeq: 1, Subject: a.edits.Subject, IsBot: a.edits.IsBot, RequiresDocument: a.edits.RequiresDocument,
 		Attempt: &wire.RequestAttempt{
 			Command: command, RequestHash: a.requestHash, ClaimId: shared.claimID,

@@ -96,12 +96,17 @@ func (c *call) checkStart() *protocol.Error {
 
 // submitRequest runs request at the document's owner. It returns by the deadline, unless an interim response has started c.stream.
 func (c *call) submitRequest(request *wire.Request) (*wire.Response, *protocol.Error) {
+	return c.submitRequestSince(c.receivedAt, request)
+}
+
+// submitRequestSince is submitRequest for a request whose age in the fabric counts from startedAt. The call's deadline still ends the wait.
+func (c *call) submitRequestSince(startedAt time.Time, request *wire.Request) (*wire.Response, *protocol.Error) {
 	if failure := c.checkStart(); failure != nil {
 		return nil, failure
 	}
 	responses, interims := make(chan *wire.Response, 1), make(chan struct{}, 1)
 	request.HistoryId, request.Tenant, request.Residency = c.target.HistoryID, uint32(c.target.Tenant), c.target.Residency
-	request.SetElapsed(time.Since(c.receivedAt))
+	request.SetElapsed(time.Since(startedAt))
 	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) {
 		if !response.IsInterim {
 			responses <- response

@@ -25,6 +25,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/serving/mailbox"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -43,6 +44,8 @@ type httpGateway struct {
 	// While isHeld is set, the requests that it accepts wait in held.
 	isHeld func(*wire.Request) bool
 	held   []func()
+	// commitDuration delays the responses to edits and claims.
+	commitDuration time.Duration
 }
 
 func runWithHTTPCluster(t *testing.T, test func(*testing.T, *httpCluster)) {
@@ -66,6 +69,13 @@ func runWithHTTPCluster(t *testing.T, test func(*testing.T, *httpCluster)) {
 func (g *httpGateway) Submit(_ string, request *wire.Request, done func(*wire.Response)) {
 	g.cluster.mutex.Lock()
 	defer g.cluster.mutex.Unlock()
+	if request.GetElapsed() >= mailbox.MaxWait {
+		done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "the request is too old to start"))
+		return
+	}
+	if respond := done; g.commitDuration > 0 && (hasEdit(request) || isClaim(request)) {
+		done = func(response *wire.Response) { time.AfterFunc(g.commitDuration, func() { respond(response) }) }
+	}
 	run := func() { done(g.cluster.Submit(g.cluster.getNode(g.site), g.cluster.id, request)) }
 	if g.isHeld != nil && g.isHeld(request) {
 		g.held = append(g.held, run)
@@ -75,6 +85,10 @@ func (g *httpGateway) Submit(_ string, request *wire.Request, done func(*wire.Re
 }
 
 func hasEdit(request *wire.Request) bool { return len(request.GetAppend().GetEdits()) > 0 }
+
+func isClaim(request *wire.Request) bool {
+	return request.GetAppend().GetAttempt().GetCommand() == wire.AttemptCommand_ATTEMPT_COMMAND_CLAIM
+}
 
 func isRead(request *wire.Request) bool { return request.GetRead() != nil }
 
@@ -118,7 +132,7 @@ func (c *httpCluster) requirePatch(expectedCode, site string, update []byte) {
 
 func (c *httpCluster) requireAppend(expectedCode string, expectedSeq uint64, site, query string) {
 	c.t.Helper()
-	code, seq := c.sendWrite(site, http.MethodPost, query, bytes.Repeat([]byte("x"), 100<<10))
+	code, seq := c.sendWrite(site, http.MethodPost, query, largeEdit)
 	require.Equal(c.t, expectedCode, code)
 	require.Equal(c.t, expectedSeq, seq)
 }
@@ -130,6 +144,7 @@ func (c *httpCluster) readLastSeq() uint64 {
 }
 
 var (
+	largeEdit       = bytes.Repeat([]byte("x"), 100<<10)
 	baseUpdate      = yjstest.EncodeInsertion(1, 0, "old")
 	unrelatedUpdate = yjstest.EncodeInsertion(3, 0, "other")
 )
@@ -247,6 +262,55 @@ func TestSlowAnonymousAppendIsStoredOnceAcrossNodes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnonymousAppendIsAcknowledgedWhenEachCommitIsSlow(t *testing.T) {
+	for commitDuration, firstCode := range map[time.Duration]string{2500 * time.Millisecond: "", 3500 * time.Millisecond: "in_progress"} {
+		t.Run(commitDuration.String(), func(t *testing.T) {
+			runWithHTTPCluster(t, func(t *testing.T, c *httpCluster) {
+				c.gateways["A"].commitDuration = commitDuration
+				if firstCode != "" {
+					c.requireAppend(firstCode, 0, "A", "")
+				}
+				c.requireAppend("", 1, "A", "")
+				require.EqualValues(t, 1, c.readLastSeq())
+			})
+		})
+	}
+}
+
+func TestNewAnonymousAppendFollowsTheEditsThatWereAcknowledgedBeforeIt(t *testing.T) {
+	runWithHTTPCluster(t, func(t *testing.T, c *httpCluster) {
+		release := c.holdRequests("G", hasEdit)
+		c.requireAppend("in_progress", 0, "G", "")
+		release()
+		// Another client appends twice, the second time with the body of the first client.
+		c.requireAppend("", 2, "A", "client_id=other&client_seq=1")
+		code, seq := c.sendWrite("A", http.MethodPost, "", largeEdit)
+		require.Empty(t, code)
+		var symptom error
+		if seq < 2 {
+			symptom = errors.New("the append got the seq of an edit that precedes its client's previous one")
+		}
+		knownbug.ExpectFailure(t, symptom)
+	})
+}
+
+func TestNewPatchIsNotRefusedAfterItsDependencyWasAcknowledged(t *testing.T) {
+	runWithHTTPCluster(t, func(t *testing.T, c *httpCluster) {
+		replacement := encodeReplacement("new")
+		c.requirePatch("", "A", unrelatedUpdate)
+		release := c.holdRequests("G", isRead)
+		c.requirePatch("in_progress", "G", replacement)
+		c.requirePatch("missing_yjs_dependency", "A", replacement)
+		release()
+		c.requirePatch("", "A", baseUpdate)
+		var symptom error
+		if code, _ := c.sendWrite("G", http.MethodPatch, "", replacement); code == "missing_yjs_dependency" {
+			symptom = errors.New("the request got the refusal of an earlier request's job")
+		}
+		knownbug.ExpectFailure(t, symptom)
+	})
 }
 
 func TestAckOfASlowAnonymousAppendAnswersOneRequestInTheCluster(t *testing.T) {

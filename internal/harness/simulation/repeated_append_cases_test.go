@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 )
 
 func newHTTPAppend(clientID string, clientSeq uint64) *wire.Request {
@@ -163,18 +166,64 @@ func newDependentAppend() *wire.Request {
 	return request
 }
 
+func newPlainMove(site string) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: site}}}
+}
+
 // An HTTP client gives up on G, repeats its move at A, and then moves the document again.
 func TestStartedMoveWithoutAFenceCountDoesNotUndoALaterMove(t *testing.T) {
-	newMove := func(site string) *wire.Request {
-		return &wire.Request{Operation: &wire.Request_Move{Move: &wire.Move{Site: site}}}
-	}
 	s := newScript(t)
 	s.writeAt("G")
-	deliver := s.startDelayedAppend(newMove("B"), "ABC")
-	require.Nil(t, s.Submit(s.getNode("A"), s.id, newMove("B")).Error)
-	require.Nil(t, s.Submit(s.getNode("A"), s.id, newMove("A")).Error)
+	deliver := s.startDelayedAppend(newPlainMove("B"), "ABC")
+	require.Nil(t, s.Submit(s.getNode("A"), s.id, newPlainMove("B")).Error)
+	require.Nil(t, s.Submit(s.getNode("A"), s.id, newPlainMove("A")).Error)
 	require.Contains(t, deliver().GetMessage(), "another move was answered")
 	require.Equal(t, "A", location.Owner(s.Submit(s.getNode("A"), s.id, wire.NewLocateRequest()).Location.Record).Site)
 	// F has no count either, but its move is new.
-	require.Nil(t, s.Submit(s.getNode("F"), s.id, newMove("B")).Error)
+	require.Nil(t, s.Submit(s.getNode("F"), s.id, newPlainMove("B")).Error)
+}
+
+func TestStartedMoveAtANodeWithAFastClockDoesNotUndoALaterMove(t *testing.T) {
+	s := newScript(t)
+	s.getNode("G").SetClockOffset(8 * time.Second)
+	s.RunFor(20 * time.Second)
+	s.writeAt("A")
+	s.writeAt("G")
+	deliver := s.startDelayedAppend(newPlainMove("B"), "ABC")
+	require.Nil(t, s.Submit(s.getNode("A"), s.id, newPlainMove("B")).Error)
+	require.Nil(t, s.Submit(s.getNode("A"), s.id, newPlainMove("A")).Error)
+	var symptom error
+	if deliver() == nil {
+		symptom = errors.New("the abandoned move to B succeeded after the move to A")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+// resumeAttemptAfterRefusal pauses G during an attempt, until a missing document has refused the repetition and has been created.
+func resumeAttemptAfterRefusal(t *testing.T, resume func(*world.Node, time.Duration)) *wire.Error {
+	const pauseDuration = 2500 * time.Millisecond
+	s := newEmptyScript(t, newScriptConfig())
+	var attempt, repetition *wire.Response
+	s.submitRequest(s.getNode("G"), newDependentAppend(), func(response *wire.Response) { attempt = response })
+	s.RunFor(300 * time.Millisecond)
+	s.getNode("G").Pause()
+	s.submitRequest(s.getNode("A"), newDependentAppend(), func(response *wire.Response) { repetition = response })
+	s.RunFor(pauseDuration)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_NOT_FOUND, repetition.GetError().GetCode())
+	require.Nil(t, s.appendAt("A", "writer", 1))
+	resume(s.getNode("G"), pauseDuration)
+	require.True(t, s.RunUntil(10*time.Second, func() bool { return attempt != nil }))
+	return attempt.Error
+}
+
+func TestAttemptAtAPausedNodeHasNoEffectAfterAMissingDocumentRefusesItsRepetition(t *testing.T) {
+	require.NotNil(t, resumeAttemptAfterRefusal(t, func(node *world.Node, _ time.Duration) { node.Resume() }))
+}
+
+func TestAttemptAtANodeWithAStoppedClockHasNoEffectAfterItsRepetitionIsRefused(t *testing.T) {
+	var symptom error
+	if resumeAttemptAfterRefusal(t, (*world.Node).ResumeWithStoppedClock) == nil {
+		symptom = errors.New("the edit was applied after the refusal of its repetition")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

@@ -180,6 +180,12 @@ func (n *Node) Resume() {
 	}
 }
 
+// ResumeWithStoppedClock ends a pause of pauseDuration that the node's clocks have not counted, as in a suspended machine.
+func (n *Node) ResumeWithStoppedClock(pauseDuration time.Duration) {
+	n.boot.startedAt += pauseDuration
+	n.Resume()
+}
+
 // SetClockOffset makes the node's calendar time wrong by offset.
 func (n *Node) SetClockOffset(offset time.Duration) {
 	n.clockOffset = offset
