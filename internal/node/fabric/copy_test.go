@@ -381,3 +381,20 @@ func (c *cluster) hasRegisteredRestore() bool {
 		return false
 	})
 }
+
+// journal/bugs/copy-keeps-stale-subdocument.md
+func TestCopyAfterARefusedOneHasThePresentSubdocuments(t *testing.T) {
+	c := newCluster(t)
+	c.appendTo(sourceID, 1, encodeSubdocument(1, "page"))
+	c.appendTo(sourceID+"/page", 1, encodeSubdocument(2, "nested"))
+	c.appendTo(sourceID+"/nested", 1, string(yjstest.EncodeInsertion(3, 0, "text")))
+	c.appendTo(documentID+"/nested", 1, "other content")
+	require.Equal(t, protocol.CodeAlreadyExists, c.copyDocument())
+	c.appendTo(sourceID+"/page", 2, string(yjstest.EncodeDeletion(2, 0, 1)))
+	require.Equal(t, "created", c.copyDocument())
+	var symptom error
+	if seq := c.readDocument(documentID + "/page").Page.Seq; seq != 2 {
+		symptom = fmt.Errorf("the copied subdocument has seq %d, and its source has seq 2", seq)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
