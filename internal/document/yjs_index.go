@@ -9,7 +9,6 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/host"
-	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // Yjs applies the deletions of an update at once, and keeps its insertions pending until it has their dependencies.
@@ -297,8 +296,8 @@ func (x *yjsIndex) readLargeContent() {
 		}
 		return
 	}
-	// Edits wait for the index, so it has their minimum: a full node reads one large content at a time.
-	if env := x.split.env; large.reservedBytes == 0 && env.Admission.TryReserve(admission.Edit, large.totalBytes, 0) {
+	// A full node reads one large content at a time.
+	if env := x.split.env; large.reservedBytes == 0 && env.Admission.TryReserveIndex(large.totalBytes) {
 		large.reservedBytes = large.totalBytes
 		env.Allocate(large.totalBytes, func(buffer []byte) { large.data = buffer })
 	}
@@ -316,7 +315,7 @@ func (x *yjsIndex) readLargeContent() {
 }
 
 func (x *yjsIndex) dropLargeContent() {
-	x.split.env.Admission.Release(admission.Edit, x.large.reservedBytes)
+	x.split.env.Admission.ReleaseIndex(x.large.reservedBytes)
 	x.large = nil
 }
 

@@ -122,6 +122,25 @@ func TestIndexReservesTheLargeContentThatItCopies(t *testing.T) {
 	require.Zero(t, f.Env.Admission.GetReservedBytes(admission.Edit))
 }
 
+func TestIndexDoesNotWaitForTheMemoryOfTheEditsThatWaitForIt(t *testing.T) {
+	const length, capacityBytes = 3 << 20, 2 << 20
+	f := newUnfinalizedFixture(t)
+	f.requireAppend(codeOK, encodeInsertion(1, 0, strings.Repeat("x", length)))
+	f.Env.ClusterVersion.Finalize()
+	f.Env.Admission.SetMemory(capacityBytes, 0)
+	const waitingBytes = capacityBytes / 4
+	f.Env.Admission.Reserve(admission.Edit, waitingBytes)
+	f.Env.Clock.AfterFunc(time.Second, func() { f.Env.Admission.Release(admission.Edit, waitingBytes) })
+	allocate, allocatedAt := f.Env.Allocate, time.Hour
+	f.Env.Allocate = func(capacityBytes int, done func([]byte)) {
+		allocatedAt = f.Env.Clock.Now()
+		allocate(capacityBytes, done)
+	}
+	startedAt := f.Env.Clock.Now()
+	f.requireAppend(codeOK, encodeReplacement(1, length, "z"))
+	require.Less(t, allocatedAt-startedAt, time.Second, "the index has waited for the release of the edits' memory")
+}
+
 func TestElementsThatOnlyASnapshotHasAreABase(t *testing.T) {
 	f := newFixture(t)
 	f.requireAppend(codeOK, encodeInsertion(1, 0, "a"), encodeReplacement(1, 1, "b"))

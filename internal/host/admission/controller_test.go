@@ -211,6 +211,18 @@ func TestStepsOfMovesShareOneMinimumOnAFullNode(t *testing.T) {
 	require.True(t, loop.TryReserveMoveStep(admission.Repair, 1))
 }
 
+func TestFullNodeReservesOneIndexAtATime(t *testing.T) {
+	const indexBytes = 8 << 20
+	loop := newTestLoop()
+	loop.SetMemory(64<<20, 80<<20)
+	loop.Reserve(admission.Edit, 4<<20)
+	require.True(t, loop.TryReserveIndex(indexBytes))
+	require.False(t, loop.TryReserveIndex(indexBytes))
+	loop.ReleaseIndex(indexBytes)
+	require.Equal(t, 4<<20, loop.GetReservedBytes(admission.Edit))
+	require.True(t, loop.TryReserveIndex(indexBytes))
+}
+
 func TestStepsExcuseALongEventForALimitedTime(t *testing.T) {
 	l := newTestLoop()
 	runSteps := func(duration time.Duration) {

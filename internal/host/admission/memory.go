@@ -15,6 +15,8 @@ const overdraftPercent = 23
 type memoryBudget struct {
 	capacityBytes, unreservedBytes, reservedBytes int
 	classBytes                                    [ClassCount]int
+	// indexBytes is the part of the class Edit that TryReserveIndex has taken.
+	indexBytes int
 }
 
 func newMemoryBudget() memoryBudget { return memoryBudget{capacityBytes: math.MaxInt / 2} }
@@ -83,6 +85,27 @@ func (c *Controller) TryReserveMoveStep(class Class, sizeBytes int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.memory.tryAddMoveStep(class, sizeBytes)
+}
+
+// TryReserveIndex takes sizeBytes in the class Edit for an index that edits wait for. Those edits may hold the minimum of
+// that class, so one index at a time may exceed the share regardless of it. The caller must call ReleaseIndex.
+func (c *Controller) TryReserveIndex(sizeBytes int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	canHold := c.memory.indexBytes == 0 || c.memory.canHold(Edit, sizeBytes)
+	if canHold {
+		c.memory.indexBytes += sizeBytes
+		c.memory.addBytes(Edit, sizeBytes)
+	}
+	return canHold
+}
+
+// ReleaseIndex returns bytes that TryReserveIndex took.
+func (c *Controller) ReleaseIndex(sizeBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.memory.indexBytes -= sizeBytes
+	c.memory.addBytes(Edit, -sizeBytes)
 }
 
 // GetMaxBytes returns the most that can be allocated now within the memory of the process, once the cache has given way.
