@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/pki"
 )
 
@@ -95,4 +98,19 @@ func TestCertificatesAndKeysMayStartWithAByteOrderMark(t *testing.T) {
 	expected := readText(t, "nodes/a-1/node.crt")
 	require.NoError(t, runProvision())
 	require.Equal(t, expected, readText(t, "nodes/a-1/node.crt"))
+}
+
+// journal/bugs/provision-trusts-retired-authority.md
+func TestProvisionWithoutATokenKeyFlagRestoresNoRetiredKey(t *testing.T) {
+	enterProvisionDirectory(t)
+	require.NoError(t, runProvision())
+	require.NoError(t, auth.GenerateKeyPair("new.key", "new.pub"))
+	require.NoError(t, runProvision("--token-public-key", "new.pub"))
+	require.Equal(t, readText(t, "new.pub"), readText(t, "nodes/a-1/token.pub"))
+	_ = runProvision() // A refusal would fix the bug too.
+	var symptom error
+	if readText(t, "nodes/a-1/token.pub") == readText(t, "token.pub") {
+		symptom = errors.New("the node has the retired token key again")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,7 +19,10 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/security/auth"
+	"github.com/bivane/fabric/internal/security/auth/authtest"
 	"github.com/bivane/fabric/internal/serving/service"
 )
 
@@ -71,6 +75,10 @@ type rangeFixture struct {
 }
 
 func startRangeFixture(t *testing.T, snapshotBytes int) *rangeFixture {
+	return startRangeFixtureWithTokens(t, snapshotBytes, nil)
+}
+
+func startRangeFixtureWithTokens(t *testing.T, snapshotBytes int, verifier *auth.Verifier) *rangeFixture {
 	t.Parallel()
 	loop, clusterVersion := capacitytest.NewLoop(), &version.Gate{}
 	clusterVersion.Finalize()
@@ -78,7 +86,8 @@ func startRangeFixture(t *testing.T, snapshotBytes int) *rangeFixture {
 	t.Cleanup(func() {
 		require.Eventually(t, func() bool { return loop.GetReservedBytes(admission.Read) == 0 }, testTimeout, time.Millisecond)
 	})
-	f := &rangeFixture{fixture: startGateway(t, gateway.Config{Gate: loop.Gate, ClusterVersion: clusterVersion}), loop: loop, snapshot: make([]byte, snapshotBytes)}
+	config := gateway.Config{Gate: loop.Gate, ClusterVersion: clusterVersion, Verifier: verifier}
+	f := &rangeFixture{fixture: startGateway(t, config), loop: loop, snapshot: make([]byte, snapshotBytes)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(f.snapshot)
 	f.service.SetInterceptor(func(_ string, request *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
 		switch read := request.GetReadRange(); {
@@ -94,13 +103,23 @@ func startRangeFixture(t *testing.T, snapshotBytes int) *rangeFixture {
 	return f
 }
 
+func (f *rangeFixture) requestDownload(index int, token string) *http.Response {
+	client := &http.Client{Transport: &http.Transport{DisableCompression: true}}
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, fmt.Sprint(f.URL, "/v1/docs/large", index), nil)
+	require.NoError(f.t, err)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := client.Do(request)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { response.Body.Close() })
+	return response
+}
+
 // startDownloads returns responses whose bodies are unread.
 func (f *rangeFixture) startDownloads(count int) (responses []*http.Response) {
-	client := &http.Client{Transport: &http.Transport{DisableCompression: true}}
 	for index := range count {
-		response, err := client.Get(fmt.Sprint(f.URL, "/v1/docs/large", index))
-		require.NoError(f.t, err)
-		f.t.Cleanup(func() { response.Body.Close() })
+		response := f.requestDownload(index, "")
 		require.Equal(f.t, http.StatusOK, response.StatusCode, "download %d", index)
 		responses = append(responses, response)
 	}
@@ -148,4 +167,39 @@ func TestOnlyADownloadThatHoldsItsSnapshotOutlastsAReplacement(t *testing.T) {
 	body, err := io.ReadAll(responses[0].Body)
 	require.NoError(t, err)
 	require.True(t, json.Valid(body))
+}
+
+// journal/bugs/slow-downloads.md
+func TestDownloadInRangesOutlastsAReplacement(t *testing.T) {
+	f := startRangeFixture(t, 24<<20)
+	response := f.startDownloads(2)[1]
+	f.isReplaced.Store(true)
+	_, symptom := io.Copy(io.Discard, response.Body)
+	knownbug.ExpectFailure(t, symptom)
+	require.ErrorIs(t, symptom, io.ErrUnexpectedEOF)
+}
+
+// journal/bugs/slow-downloads.md, and "What has no share" in journal/decisions/tenant-shares.md
+func TestStalledDownloadsOfLargeEditsDoNotExcludeAnotherTenant(t *testing.T) {
+	const stalledCount = 10
+	issuer := authtest.NewIssuer(t)
+	f := startRangeFixtureWithTokens(t, 16<<20, issuer.Verifier)
+	f.service.SetInterceptor(func(_ string, _ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+		done(&wire.Response{Page: &wire.Page{Seq: 1, HistoryId: 1, Edits: []*wire.Edit{{Seq: 1, Data: bytes.Clone(f.snapshot)}}}})
+	})
+	issueToken := func(subject string) string {
+		claims := auth.Claims{Prefix: new(""), Permissions: []auth.Permission{auth.Read}}
+		claims.Subject = subject
+		return issuer.SignClaims(claims, time.Hour)
+	}
+	require.Equal(t, http.StatusOK, f.requestDownload(0, issueToken("ann")).StatusCode)
+	for index := 1; index < stalledCount; index++ {
+		require.Contains(t, []int{http.StatusOK, http.StatusTooManyRequests}, f.requestDownload(index, issueToken("ann")).StatusCode)
+	}
+	var symptom error
+	if status := f.requestDownload(stalledCount, issueToken("bob")).StatusCode; status != http.StatusOK {
+		require.Equal(t, http.StatusTooManyRequests, status)
+		symptom = errors.New("a tenant's only read gets 429 beside the stalled downloads of another")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

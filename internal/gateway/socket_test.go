@@ -21,6 +21,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/security/auth/authtest"
 )
@@ -270,4 +271,33 @@ func TestSubscriberThatStopsReadingIsClosedAndCanResume(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return readMetric(t, registry, "bivane_gateway_queued_bytes")+readMetric(t, registry, "bivane_gateway_connections") == 0
 	}, testTimeout, 10*time.Millisecond)
+}
+
+// journal/decisions/editor-check.md. A client cannot send its next token before the end of the message that it has started.
+func TestEditWhoseUploadOutlastsATokenIsStored(t *testing.T) {
+	t.Parallel()
+	issuer := authtest.NewIssuer(t)
+	f := startGateway(t, gateway.Config{Verifier: issuer.Verifier})
+	s := f.dialSocket()
+	s.sendMessages(fmt.Sprintf(`id: 1 open {document_id: "notes" client_id: "c" editor: true token: %q}`, issuer.IssueToken("notes", 3*time.Second, auth.Write)))
+	expiredAt := time.Now().Add(3500 * time.Millisecond)
+	readUntil(s, (*protocol.ServerMessage).GetOpened)
+	upload := bytes.NewBuffer(ws.MustCompileFrame(ws.MaskFrame(ws.NewBinaryFrame(encodeFrame(t, formatAppend(1, 1<<20))))))
+	for upload.Len() > 0 {
+		_, err := s.Write(upload.Next(16 << 10))
+		require.NoError(t, err)
+		time.Sleep(min(100*time.Millisecond, time.Until(expiredAt)))
+	}
+	s.sendMessages(fmt.Sprintf(`id: 1 refresh_token {token: %q}`, issuer.IssueToken("notes", time.Hour, auth.Write)))
+	message := s.readMessage()
+	for message.GetClosed() == nil && message.GetAppendResult() == nil {
+		message = s.readMessage()
+	}
+	var symptom error
+	if failure := message.GetClosed(); failure != nil {
+		require.Equal(t, protocol.CodeTokenExpired, failure.Code)
+		require.Empty(t, f.service.ReadAll("notes").Edits)
+		symptom = failure
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/node/admin"
 )
 
@@ -195,4 +197,38 @@ func TestStatusNamesNodesWithoutTokenKeys(t *testing.T) {
 	waitForState("healthy")
 	require.NoError(t, os.WriteFile(d.getPath("copy.pub"), nil, 0o600))
 	waitForState("no_token_keys")
+}
+
+// journal/bugs/node-without-token-keys.md
+func TestCutOffNodeThatMissedTheStartOfTokensAnswersNoAdminCall(t *testing.T) {
+	d := prepareStoppedClusterWithoutTokens(t)
+	require.NoError(t, d.startNode(0, 0).Process.Signal(syscall.SIGSTOP))
+	d.startNode(2, 0, withoutTokenKeys)
+	status := 0
+	waitUntil(t, func(t *assert.CollectT) {
+		status = d.getStatus(http.MethodGet, "http://"+d.getAddress(2, adminPort)+admin.PathStatus, "")
+		assert.Contains(t, []int{http.StatusOK, http.StatusUnauthorized, http.StatusForbidden}, status)
+	})
+	var symptom error
+	if status == http.StatusOK {
+		symptom = errors.New("a caller without a token or the cookie has read the status")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+// journal/bugs/node-without-token-keys.md
+func TestOneNodeWithTokenKeysDoesNotStopAClusterWithoutTokens(t *testing.T) {
+	d := prepareStoppedClusterWithoutTokens(t)
+	for machine := range 3 {
+		d.startNode(machine, 0, withoutTokenKeys)
+	}
+	d.waitUntilWritable(0)
+	d.startNode(3, 0).waitForOutput(t, "ready=true")
+	d.waitUntilRefused(0, "has no token_key_files") // A fix needs a wait for the new node's entry instead.
+	var symptom error
+	if status := d.getStatus(http.MethodGet, "https://"+d.getAddress(0, clientPort)+"/v1/docs/notes", ""); status != http.StatusOK {
+		require.Equal(t, http.StatusServiceUnavailable, status)
+		symptom = errors.New("a node of the original cluster refuses a read")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

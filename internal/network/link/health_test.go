@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -101,21 +102,21 @@ func TestIsolationIsDistinguishedFromPeerFailure(t *testing.T) {
 	n.waitUntil(3*time.Second, func() bool { return !a.IsIsolated() })
 }
 
-func TestNodeBesideAFailedRegionTakesItselfForIsolatedAtMostOnce(t *testing.T) {
-	n, a, _ := startPair(t)
+// failNearbyRegion cuts a off from its 21 nearest peers, but not from distant, and counts its verdicts of isolation.
+func failNearbyRegion(t *testing.T) (n *network, a, distant *process, verdictCount int) {
+	n, a, _ = startPair(t)
 	var region []*process
 	for index := range 20 {
 		region = append(region, n.startNode(fmt.Sprint("near", index)))
 		require.NoError(t, a.runCall(region[index]))
 	}
 	n.getExtraDelays = func(*endpoint, *wire.Frame) []time.Duration { return []time.Duration{20 * time.Millisecond} }
-	distant := n.startNode("distant")
+	distant = n.startNode("distant")
 	require.NoError(t, a.runCall(distant))
 	n.blocked[[2]string{"a", "b"}] = true
 	for _, near := range region {
 		n.blocked[[2]string{"a", near.env.Self.Name}] = true
 	}
-	verdictCount := 0
 	for _, near := range region {
 		_ = a.runCall(near)
 		n.runFor(300 * time.Millisecond)
@@ -124,6 +125,20 @@ func TestNodeBesideAFailedRegionTakesItselfForIsolatedAtMostOnce(t *testing.T) {
 			require.NoError(t, a.runCall(distant))
 		}
 	}
+	return n, a, distant, verdictCount
+}
+
+// journal/decisions/parallel-detection.md
+func TestNodeBesideAFailedRegionIsNeverIsolated(t *testing.T) {
+	var symptom error
+	if _, _, _, verdictCount := failNearbyRegion(t); verdictCount > 0 {
+		symptom = fmt.Errorf("%d verdicts of isolation, although a distant peer answers", verdictCount)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestNodeBesideAFailedRegionTakesItselfForIsolatedAtMostOnce(t *testing.T) {
+	n, a, distant, verdictCount := failNearbyRegion(t)
 	require.LessOrEqual(t, verdictCount, 1)
 
 	n.blocked[[2]string{"a", "distant"}] = true

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -102,8 +103,21 @@ func TestFreeUplinkDelaysNoDocument(t *testing.T) {
 }
 
 func TestLongerPathDoesNotThrottleTheUplinkForLong(t *testing.T) {
+	require.NoError(t, newLinkWorld(t).checkRateOnLongerPaths())
+}
+
+// journal/decisions/stolen-machine.md. About one seed in ten shows the bug, and each change of timing selects others.
+func TestLongerPathThrottlesTheUplinkWithNoSeed(t *testing.T) {
+	var symptom error
+	for seed := uint64(1); seed <= 200 && symptom == nil; seed++ {
+		symptom = newSeededLinkWorld(t, seed).checkRateOnLongerPaths()
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+// checkRateOnLongerPaths returns an error unless a transfer uses over 75% of the uplink 10 s after each rise of its RTT.
+func (w *linkWorld) checkRateOnLongerPaths() error {
 	const bytesPerSecond = 50e6 / 8
-	w := newLinkWorld(t)
 	w.nodes[0].Uplink = &world.Uplink{BytesPerSecond: bytesPerSecond}
 	deliveredBytes := startTransfer(w.nodes[0], w.nodes[4], admission.Read, chunkBytes)
 	for _, extraRTT := range []time.Duration{0, 20 * time.Millisecond, 120 * time.Millisecond} {
@@ -111,8 +125,11 @@ func TestLongerPathDoesNotThrottleTheUplinkForLong(t *testing.T) {
 		w.RunFor(10 * time.Second)
 		*deliveredBytes = 0
 		w.RunFor(5 * time.Second)
-		require.Greater(t, float64(*deliveredBytes)/5, 0.75*bytesPerSecond, "extraRTT=%v", extraRTT)
+		if utilization := float64(*deliveredBytes) / 5 / bytesPerSecond; utilization <= 0.75 {
+			return fmt.Errorf("the utilization is %.2f with extraRTT=%v", utilization, extraRTT)
+		}
 	}
+	return nil
 }
 
 func TestJitterDoesNotThrottleTheUplink(t *testing.T) {

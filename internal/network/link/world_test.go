@@ -39,9 +39,11 @@ type linkNode struct {
 	keys        []string
 }
 
-func newLinkWorld(t *testing.T) *linkWorld {
+func newLinkWorld(t *testing.T) *linkWorld { return newSeededLinkWorld(t, 1) }
+
+func newSeededLinkWorld(t *testing.T, seed uint64) *linkWorld {
 	w := &linkWorld{t: t}
-	w.World = world.New(world.Config{Seed: 1, Jitter: 0.05, RTT: func(from, to *world.Node) time.Duration {
+	w.World = world.New(world.Config{Seed: seed, Jitter: 0.05, RTT: func(from, to *world.Node) time.Duration {
 		extraRTT := w.extraRTT
 		if w.maxJitter > 0 {
 			extraRTT += time.Duration(w.Random.Int64N(int64(w.maxJitter)))

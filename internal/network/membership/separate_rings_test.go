@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/harness/emulation/geography"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/network/overlay"
 	"github.com/bivane/fabric/internal/network/overlay/overlaytest"
@@ -59,4 +60,29 @@ func TestRingsMergeWhenOnlyTheSeedAddressConnectsThem(t *testing.T) {
 			require.NoError(t, cluster.WaitUntil(test.timeout, cluster.CheckRing))
 		})
 	}
+}
+
+// journal/bugs/rings-that-never-merge.md
+func TestRingsMergeWithoutASeedAddress(t *testing.T) {
+	sites, err := geography.LoadBuiltIn().SelectDevelopmentSites(6)
+	require.NoError(t, err)
+	cluster := overlaytest.NewCluster(sites, 1, overlay.Config{})
+	cluster.Config.Seeds = []string{"seed"}
+	cluster.StartSites(0, 6, 1)
+	cluster.SetLoadBalancer("seed", cluster.Sites[0][0].Node)
+	require.NoError(t, cluster.WaitUntil(10*time.Second, cluster.CheckConverged))
+	cluster.RunFor(5 * time.Second)
+
+	cluster.SetLoadBalancer("seed")
+	partition := cluster.Block(func(from, to *world.Node) bool { return (from.Index < 3) != (to.Index < 3) })
+	for index, node := range slices.Concat(cluster.Sites...) {
+		node.SetAddress(fmt.Sprint("moved", index))
+		node.Start()
+		cluster.RunFor(10 * time.Second)
+	}
+	partition.Heal()
+	knownbug.ExpectFailure(t, cluster.WaitUntil(3*time.Minute, cluster.CheckRing))
+
+	cluster.SetLoadBalancer("seed", cluster.Sites[0][0].Node)
+	require.NoError(t, cluster.WaitUntil(3*time.Minute, cluster.CheckRing), "the seed address is all that the rings lack")
 }

@@ -189,3 +189,21 @@ func TestEditThatWaitedAtAnIsolatedNodeIsRefusedAfterARevocation(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, symptom)
 }
+
+// journal/decisions/stolen-machine.md
+func TestOneNodeCannotFillTheTable(t *testing.T) {
+	c := startCluster(t, 3)
+	stolenNode := c.Nodes()[0]
+	stolenNode.Do(func() {
+		for tenant := range uint32(revocation.MaxCount) {
+			testbed.GetFabric(stolenNode).Revocations().Revoke(&wire.Revoke{Subject: "ann"}, fmt.Sprint(tenant, "/"), tenant, func(*wire.Error) {})
+		}
+	})
+	c.RunFor(10 * time.Second)
+	var symptom error
+	if failure := c.revokeSubject(c.Nodes()[5], "bob", revocation.MaxCount+1); failure != nil {
+		require.Equal(t, wire.ErrorCode_ERROR_CODE_TOO_MANY_REVOCATIONS, failure.Code)
+		symptom = errors.New(failure.Message)
+	}
+	knownbug.ExpectFailure(t, symptom)
+}

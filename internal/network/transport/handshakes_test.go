@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 type acceptedSocket struct {
@@ -35,4 +38,20 @@ func TestFloodEvictsOnlyItsOwnHandshakes(t *testing.T) {
 		require.False(t, peer.isClosed, name)
 		require.Len(t, handshakes.pending, handshakes.limit, name)
 	}
+}
+
+// journal/bugs/handshake-slots.md
+func TestFloodFromAPeersAddressDoesNotEvictItsHandshake(t *testing.T) {
+	handshakes := inboundHandshakes{limit: 8, countsByHost: map[string]int{}}
+	peer := &acceptedSocket{ip: net.IPv4(127, 0, 0, 1)}
+	handshakes.addHandshake(peer).hasClientHello.Store(true)
+	for range handshakes.limit {
+		require.False(t, peer.isClosed)
+		handshakes.addHandshake(&acceptedSocket{ip: peer.ip}).hasClientHello.Store(true)
+	}
+	var symptom error
+	if peer.isClosed {
+		symptom = errors.New("the flood has closed the peer's handshake")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

@@ -216,11 +216,7 @@ func TestDocumentsThatNoNodeCanRepairAreNotLoaded(t *testing.T) {
 
 func TestOwnersThatCannotPublishTheirRecordsLeaveMemory(t *testing.T) {
 	c := startCrowdedCluster(t, 4)
-	c.OnReceive = func(_, _ *world.Node, frame *wire.Frame) {
-		frame.Messages = slices.DeleteFunc(frame.Messages, func(message *wire.Message) bool {
-			return location.IsShardKey(message.Key) && len(message.GetRaft().GetEntries()) > 0
-		})
-	}
+	c.dropEntries(true)
 	c.owner.Crash()
 	c.editAllDocuments(c.Nodes()[1])
 	c.RunFor(30 * time.Second)

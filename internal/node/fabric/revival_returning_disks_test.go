@@ -535,17 +535,7 @@ func (c *cluster) requireDeletionIsFinal(siteIndex int) {
 func TestDeletionOnAReturningDiskDoesNotEraseARevivedDocument(t *testing.T) {
 	c := startClusterForShardLoss(t)
 	areas := c.listAreasWithoutShard()
-	c.appendEdits(areas[0], 1, "old")
-	c.RunFor(time.Minute)
-	rollBack, holders := c.prepareShardRollback(), c.listHolders()
-	holders[2].Crash()
-	require.Nil(t, c.Submit(holders[0], documentID, newDeleteRequest()).Error)
-	c.RunFor(5 * time.Second)
-	mountOriginalDisks := c.detachDisks(holders[:2])
-	rollBack()
-	c.restartAllNodes()
-	c.reviveHomeShard()
-	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
+	mountOriginalDisks := c.reviveBeforeDeletion(areas[0])
 	c.appendEdits(areas[1], 2, "new")
 	c.RunFor(time.Minute)
 
@@ -603,4 +593,20 @@ func TestCachedDeletionDoesNotHideARevivedDocument(t *testing.T) {
 	require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
 	c.RunFor(time.Minute)
 	c.requireEditsAtAllNodes("old")
+}
+
+// reviveBeforeDeletion writes and deletes the document, and revives it and its home shard from replicas that have missed the deletion.
+func (c *cluster) reviveBeforeDeletion(siteIndex int) (mountOriginalDisks func()) {
+	c.appendEdits(siteIndex, 1, "old")
+	c.RunFor(time.Minute)
+	rollBack, holders := c.prepareShardRollback(), c.listHolders()
+	holders[2].Crash()
+	require.Nil(c.t, c.Submit(holders[0], documentID, newDeleteRequest()).Error)
+	c.RunFor(5 * time.Second)
+	mountOriginalDisks = c.detachDisks(holders[:2])
+	rollBack()
+	c.restartAllNodes()
+	c.reviveHomeShard()
+	require.Equal(c.t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
+	return mountOriginalDisks
 }

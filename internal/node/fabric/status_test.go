@@ -259,14 +259,8 @@ func TestStatusCountsTheMovesOfTheLastMinute(t *testing.T) {
 // journal/bugs/drain-waits-for-full-site.md
 func TestStatusNamesTheFullSiteThatADrainWaitsFor(t *testing.T) {
 	c := newCluster(t)
-	target, domainsWithSpace := &wire.Target{Site: c.Nodes()[0].Self.Site}, map[string]bool{}
-	for _, node := range c.Nodes() {
-		if len(domainsWithSpace) < 5 {
-			domainsWithSpace[node.Self.FailureDomain] = true
-		}
-		node.Do(func() { getFabric(node).SetDiskLow(!domainsWithSpace[node.Self.FailureDomain]) })
-	}
-	c.RunFor(5 * time.Second)
+	target := &wire.Target{Site: c.Nodes()[0].Self.Site}
+	c.fillAllButFiveDomains()
 	earlierProblems := c.collectStatus().Problems
 	require.NoError(t, c.setDraining(target, true))
 	c.RunFor(2 * time.Minute)
@@ -410,4 +404,16 @@ func TestStatusNamesTheNodesThatADrainOfPinnedVotersWaitsFor(t *testing.T) {
 	voters[0].Start()
 	c.RunFor(time.Minute)
 	require.Empty(t, c.collectStatus().Problems)
+}
+
+// fillAllButFiveDomains gives a low disk to each node outside the first five failure domains.
+func (c *cluster) fillAllButFiveDomains() {
+	domainsWithSpace := map[string]bool{}
+	for _, node := range c.Nodes() {
+		if len(domainsWithSpace) < 5 {
+			domainsWithSpace[node.Self.FailureDomain] = true
+		}
+		node.Do(func() { getFabric(node).SetDiskLow(!domainsWithSpace[node.Self.FailureDomain]) })
+	}
+	c.RunFor(5 * time.Second)
 }

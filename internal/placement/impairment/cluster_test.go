@@ -37,7 +37,9 @@ type cluster struct {
 	t *testing.T
 	// linkDelays is added to each RTT between a node and the nodes without an entry.
 	linkDelays map[*world.Node]time.Duration
-	partition  *world.Partition
+	// localDelays is added to each RTT between a node and the others of its site.
+	localDelays map[*world.Node]time.Duration
+	partition   *world.Partition
 	// owners holds the name of each document's last owner, by its key.
 	owners      map[string]string
 	changeCount int
@@ -59,8 +61,14 @@ func startClusterWithSites(t *testing.T, siteCount int) *cluster {
 	}
 	c.Cluster = testbed.New(testbed.Config{
 		World: world.Config{Seed: *seed, Jitter: 0.05, Log: getLog(t)}, Sites: testbed.NewSites(siteCount), NewProgram: testbed.NewFabricFactory(config),
-		SiteRTT:  func(int, int) time.Duration { return siteRTT },
-		ExtraRTT: func(from, to *world.Node) time.Duration { return (c.linkDelays[from] - c.linkDelays[to]).Abs() },
+		SiteRTT: func(int, int) time.Duration { return siteRTT },
+		ExtraRTT: func(from, to *world.Node) time.Duration {
+			delay := (c.linkDelays[from] - c.linkDelays[to]).Abs()
+			if from.Self.Site == to.Self.Site {
+				delay += (c.localDelays[from] - c.localDelays[to]).Abs()
+			}
+			return delay
+		},
 	})
 	for index := range siteCount * nodesPerSite {
 		site := testbed.FormatSiteName(index / nodesPerSite)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/network/overlay"
@@ -276,4 +277,16 @@ func TestIsolatedNodeNoticesThatItsSiblingsHaveStopped(t *testing.T) {
 		c.Nodes()[2].Resume()
 		c.RunFor(3300 * time.Millisecond)
 	}
+}
+
+// journal/decisions/node-health.md
+func TestNodeThatIsSlowOnlyInsideItsSiteIsFound(t *testing.T) {
+	c := startCluster(t)
+	c.localDelays = map[*world.Node]time.Duration{c.Nodes()[1]: 400 * time.Millisecond}
+	c.RunFor(6 * reactionTime)
+	var symptom error
+	if latency := c.measureLatency(reactionTime); latency > 2*normalLatency && len(c.listFaultyNodes()) == 0 {
+		symptom = fmt.Errorf("edits take %v, and no node reports a fault", latency)
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

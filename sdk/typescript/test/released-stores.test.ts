@@ -3,12 +3,16 @@
  * Chromium. Offline, Alice has typed four words into a session and a YjsProvider, and has reloaded
  * the page during the write of the last. Never replace one of these files.
  */
-import { readFile } from "node:fs/promises";
+import { execFileSync } from "node:child_process";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { expect, test } from "vitest";
+import { build } from "esbuild";
+import { beforeEach, describe, expect, onTestFinished, test } from "vitest";
 import { countBatches, useBrowserProfile } from "./store-fixtures.ts";
 
-const { getDocumentId, openPage, openSession, saveSession, readTexts } = useBrowserProfile();
+const { getDocumentId, openPage, openSession, saveSession, startClient, readTexts } =
+  useBrowserProfile();
 
 test.each(["4039bb0", "6312968", "990357c9", "06756a73"])(
   "the browser store of %s opens whole",
@@ -65,4 +69,44 @@ test("a tab with a released library finds none of the current queues", async () 
     return { batchCount: request.result, isCopyVisible };
   }, getDocumentId());
   expect(found).toEqual({ batchCount: 0, isCopyVisible: [false] });
+});
+
+/** Returns the script of the library page as `commit` has it, which replaces `app` in a page. */
+async function bundleRelease(commit: string): Promise<string> {
+  const root = join(import.meta.dirname, "../../..");
+  const directory = await mkdtemp(join(tmpdir(), "bivane-release-"));
+  onTestFinished(() => rm(directory, { recursive: true }));
+  const archive = join(directory, "sdk.tar");
+  execFileSync("git", ["-C", root, "archive", "--output", archive, commit, "sdk/typescript"]);
+  execFileSync("tar", ["--extract", "--file", archive, "--directory", directory]);
+  const { outputFiles } = await build({
+    entryPoints: [join(directory, "sdk/typescript/test/library-page/main.ts")],
+    nodePaths: [join(root, "node_modules")],
+    conditions: ["bivane-source"],
+    tsconfigRaw: {},
+    bundle: true,
+    write: false,
+  });
+  return outputFiles[0]!.text;
+}
+
+// journal/bugs/libraries-drop-residency.md
+describe("a tab of 0.4.0 opens a document with a newer tab's offline edit", () => {
+  let texts: string[];
+  beforeEach(async () => {
+    const newerPage = await openPage();
+    await openSession(newerPage, ["first"]);
+    await expect.poll(() => countBatches(newerPage)).toBe(1);
+    await newerPage.close();
+
+    const page = await openPage();
+    await page.evaluate(() => app.client.close());
+    await page.addScriptTag({ content: await bundleRelease("06756a73") });
+    await startClient(page);
+    await openSession(page, ["second"]);
+    await saveSession(page);
+    texts = await readTexts();
+    expect(texts).toContain("second");
+  });
+  test.fails("its edit follows that one", () => expect(texts).toEqual(["first", "second"]));
 });

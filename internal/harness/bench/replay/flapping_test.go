@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/bench/replay"
 	"github.com/bivane/fabric/internal/harness/bench/report"
 	"github.com/bivane/fabric/internal/harness/bench/scenario"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 // London's links are 100 ms slower for half of the run, so each document there should leave, once. The faults may cause few other moves.
@@ -43,4 +45,11 @@ func TestFlappingLinksAddFewMoves(t *testing.T) {
 	require.LessOrEqual(t, arrivalCounts[1], arrivalCounts[0])
 	require.LessOrEqual(t, otherCounts[1]-otherCounts[0], moveCounts[0]/4)
 	require.LessOrEqual(t, maxCounts[1], maxCounts[0]+1)
+	t.Run("all moves", func(t *testing.T) { // journal/bugs/flapping-links-add-moves.md
+		var symptom error
+		if moveCounts[1]-moveCounts[0] > moveCounts[0]/4 {
+			symptom = fmt.Errorf("%d moves with the faults, and %d without", moveCounts[1], moveCounts[0])
+		}
+		knownbug.ExpectFailure(t, symptom)
+	})
 }
