@@ -1,6 +1,7 @@
 package location
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 const ownReplicaID = 1
@@ -153,4 +155,15 @@ func TestHistoryIDSeparatesForksAndIdentifiesTheGroup(t *testing.T) {
 		require.True(t, HaveSameGroup(original, 0, first, 1000))
 		require.False(t, HaveSameGroup(GetHistoryID(&wire.Configuration{GroupId: random.Uint64()}), 0, first, 1000))
 	}
+}
+
+// journal/decisions/void-disks.md. Without lineages, nothing says whether the replica was created before or after the deletion.
+func TestTombstoneWithoutALineageErasesNoLaterDocument(t *testing.T) {
+	later := &wire.Configuration{GroupId: 2, NextReplicaId: 2, Members: []*wire.Member{{ReplicaId: ownReplicaID}}}
+	evidence := Evidence{Configuration: &wire.Configuration{GroupId: 1, Deleted: true}, Source: SourceDecision, IsRevived: true, IsVoid: true}
+	var symptom error
+	if JudgeReplica(later, ownReplicaID, evidence) == VerdictErase {
+		symptom = errors.New("the tombstone of another group erases the replica instead of setting it aside")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }

@@ -90,21 +90,23 @@ func TestClientWindowsOfOneSubjectAreBounded(t *testing.T) {
 	newClientAppend := func(number int) *wire.Append {
 		return &wire.Append{ClientId: strconv.Itoa(number), Subject: "ann", FirstClientSeq: 1, Edits: [][]byte{{'a'}}}
 	}
-	answerCount := 0
+	answerCount, ackCount := 0, 0
 	for number := range clientCount {
 		testbed.ConnectTo(c.Nodes()[0]).Submit(documentID, newAppendRequest(newClientAppend(number)), func(response *wire.Response) {
-			require.Nil(t, response.Error, "a quota of client IDs would fix the bug")
-			answerCount++
+			if answerCount++; response.Error == nil {
+				ackCount++
+			}
 		})
 		if (number+1)%batchSize == 0 {
 			require.True(t, c.RunUntil(time.Minute, func() bool { return answerCount == number+1 }))
 		}
 	}
-	c.compactEdits(t, clientCount+1)
+	c.compactEdits(t, uint64(ackCount+1))
 	c.RunFor(time.Minute)
 	var symptom error
-	if response := c.submitAppend(0, newClientAppend(0)); response.Error == nil && response.Acks[0].FirstSeq <= clientCount+1 {
-		symptom = fmt.Errorf("an empty document keeps the first of %d windows of one subject", clientCount)
+	// Only a window can give a retry its original ack.
+	if retry := c.submitAppend(0, newClientAppend(0)); ackCount == clientCount && retry.Error == nil && retry.Acks[0].FirstSeq <= clientCount+1 {
+		symptom = fmt.Errorf("an empty document has taken %d clients of one subject, and still has the window of the first", clientCount)
 	}
 	knownbug.ExpectFailure(t, symptom)
 }

@@ -3,14 +3,17 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/network/link"
 	"github.com/bivane/fabric/internal/operations/backup/archive"
 )
@@ -158,4 +161,24 @@ func TestFirstRestoreAcceptsEditsAfterItsOwnRetriedPart(t *testing.T) {
 	require.NoError(t, target.RestoreBackup(t.Context(), writeFile(t, newFakeCluster(link.WireVersion, servePage)), RestoreOptions{}))
 	require.Len(t, target.ListFailures(), 1)
 	require.Contains(t, target.ListFailures()[0], "restored earlier")
+}
+
+// journal/bugs/backup-retries-overload-for-ever.md
+func TestBackupHasADocumentThatWasOverloadedForMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		overloadEndsAt, servePage := time.Now().Add(6*time.Minute), servePages(func() uint64 { return 1 })
+		cluster := newFakeCluster(link.WireVersion, func(request *wire.Request) *wire.Response {
+			if time.Now().After(overloadEndsAt) {
+				return servePage(request)
+			}
+			return &wire.Response{Error: &wire.Error{Code: wire.ErrorCode_ERROR_CODE_OVERLOADED, Message: "no capacity", RetryAfterMs: 1000}}
+		})
+		writeFile(t, cluster)
+		var symptom error
+		if failures := cluster.ListFailures(); len(failures) > 0 {
+			require.Contains(t, failures[0], "no capacity")
+			symptom = errors.New(failures[0])
+		}
+		knownbug.ExpectFailure(t, symptom)
+	})
 }
