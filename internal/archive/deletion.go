@@ -14,6 +14,9 @@ const (
 	// deletionUploadDeadline is the age of a request until which it waits for an upload. It leaves time for the commit.
 	deletionUploadDeadline = timeouts.RequestDeadline - time.Second
 	deletionRetryDelay     = 250 * time.Millisecond
+	// deletionHoldExtension is how long changes stay refused after a deletion has timed out. A repetition within it continues the hold,
+	// without which edits would overtake every upload to a slow bucket.
+	deletionHoldExtension = 5 * time.Second
 )
 
 // deletionUpload is one attempt of a deletion, while it waits for the archive.
@@ -38,9 +41,14 @@ func (u *Uploader) PrepareDeletion(replica *replication.Replica, split *document
 		if d.canProceed() {
 			d.finish(nil)
 		} else {
+			u.holdCounts[replica]++
+			u.env.Clock.Schedule(deletionHoldExtension, func() { u.releaseHold(replica) })
 			d.finish(wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the document is not deleted yet, because its last changes are being uploaded to the archive"))
 		}
 	})
+	if u.holdCounts[replica] > 0 {
+		d.startHold()
+	}
 	d.runStep()
 }
 
@@ -80,18 +88,26 @@ func (d *deletionUpload) handleUpload(mark *wire.DutyMark) {
 		d.env.Clock.Schedule(deletionRetryDelay, d.runStep)
 		return
 	}
+	d.startHold()
+	d.env.Clock.Schedule(0, d.runStep)
+}
+
+func (d *deletionUpload) startHold() {
 	if d.deadline.IsPending() && !d.isHolding {
 		d.isHolding = true
 		d.holdCounts[d.replica]++
 	}
-	d.env.Clock.Schedule(0, d.runStep)
+}
+
+func (u *Uploader) releaseHold(replica *replication.Replica) {
+	if u.holdCounts[replica]--; u.holdCounts[replica] == 0 {
+		delete(u.holdCounts, replica)
+	}
 }
 
 func (d *deletionUpload) finish(failure *wire.Error) {
 	if d.deadline.Stop(); d.isHolding {
-		if d.holdCounts[d.replica]--; d.holdCounts[d.replica] == 0 {
-			delete(d.holdCounts, d.replica)
-		}
+		d.releaseHold(d.replica)
 	}
 	d.done(failure)
 }

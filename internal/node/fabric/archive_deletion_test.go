@@ -81,6 +81,34 @@ func TestDeletionOfABusyDocumentArchivesEveryAcknowledgedEdit(t *testing.T) {
 	c.requireRestored(lastAckMs, expected...)
 }
 
+func TestRepeatedDeletionOfABusyDocumentSucceedsWhenUploadsOutlastARequest(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.appendEdits(0, 1, "a")
+	c.Objects.Faults = world.ObjectFaults{Slow: 1, MinDelay: 5 * time.Second, MaxDelay: 5 * time.Second}
+	gateway, expected, lastAckMs := c.getSiteNodes(0)[0], []string{"a"}, int64(0)
+	var appendNext func()
+	appendNext = func() {
+		c.submitUntilFinal(gateway, documentID, func() *wire.Request { return newAppendRequest(newAppend(uint64(len(expected))+1, "a")) }, func(response *wire.Response) {
+			if response.Error == nil {
+				expected, lastAckMs = append(expected, "a"), gateway.Environment().Clock.WallTime().UnixMilli()-1
+				gateway.Environment().Clock.Schedule(100*time.Millisecond, appendNext)
+			}
+		})
+	}
+	gateway.Do(appendNext)
+	require.True(t, c.submitRequest(0, newDeleteRequest()).Error.IsRetryable())
+	editCount := len(expected)
+	require.True(t, c.RunUntil(10*time.Second, func() bool { return len(expected) > editCount+1 }), "edits resume unless the deletion is repeated")
+
+	var deleted *wire.Response
+	gateway.Do(func() {
+		c.submitUntilFinal(gateway, documentID, newDeleteRequest, func(response *wire.Response) { deleted = response })
+	})
+	require.True(t, c.RunUntil(30*time.Second, func() bool { return deleted != nil }))
+	require.Nil(t, deleted.Error)
+	c.requireRestored(lastAckMs, expected...)
+}
+
 func TestDeletedHistoryThatWasNeverUploadedIsRestorable(t *testing.T) {
 	c := newSlowlyArchivingCluster(t)
 	c.createEmptyDocument()

@@ -60,6 +60,28 @@ func TestSnapshotWhileTheClusterHasNoArchiverLosesNoVersion(t *testing.T) {
 	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
 }
 
+func TestUndoFromAFormerBucketRestoresADocumentThatHasChangedSince(t *testing.T) {
+	c := newArchivingCluster(t, longRetention)
+	c.appendEdits(0, 1, "a")
+	c.flushArchive()
+	beforeMs, former := c.markTime(), c.Objects
+	c.Objects = c.NewObjectStore(2)
+	c.restartNodes(slices.Concat(c.getSiteNodes(archiverSiteIndexes[0]), c.getSiteNodes(archiverSiteIndexes[1])))
+	c.RunFor(time.Minute)
+	c.appendEdits(0, 2, "b")
+	c.flushArchive()
+	c.Objects = former
+	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
+}
+
+func TestUndoRestoresADocumentThatWasEmptyAtThatTime(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.createEmptyDocument()
+	beforeMs := c.markTime()
+	c.appendEdits(0, 1, "a")
+	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
+}
+
 // checkEditTime returns an error if the edit seq has a later time than the clock of reference.
 func (c *cluster) checkEditTime(seq uint64, reference *world.Node) error {
 	response := c.submitRead(0, seq-1)

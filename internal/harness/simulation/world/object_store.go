@@ -20,9 +20,9 @@ var errObjectStoreFault = errors.New("the simulated object store has failed")
 type ObjectFaults struct {
 	// A lost call has no effect. An unconfirmed write has its effect and fails, so that it is repeated.
 	Lost, Unconfirmed float64
-	// A slow call starts after up to MaxDelay, which may exceed its caller's timeout.
-	Slow     float64
-	MaxDelay time.Duration
+	// A slow call starts after between MinDelay and MaxDelay, which may exceed its caller's timeout.
+	Slow               float64
+	MinDelay, MaxDelay time.Duration
 	// IsLocked, unless it is nil, selects the keys whose objects cannot be replaced or deleted.
 	IsLocked func(key string) bool
 	// FallbackPage, unless it is nil, is the result of each read, while each write succeeds without an effect.
@@ -55,7 +55,7 @@ func (w *World) NewObjectStore(seed uint64) *ObjectStore {
 
 func (s *ObjectStore) drawDelay() time.Duration {
 	if s.drawFault(s.Faults.Slow) != nil {
-		return time.Duration(s.random.Int64N(int64(s.Faults.MaxDelay) + 1))
+		return s.Faults.MinDelay + time.Duration(s.random.Int64N(int64(s.Faults.MaxDelay-s.Faults.MinDelay)+1))
 	}
 	return objectStoreDelay
 }
