@@ -21,11 +21,15 @@ func (s *survey) listOmittedIDs(required round) (omittedIDs []uint64) {
 	return omittedIDs
 }
 
+// ToleratesAbsentVoter reports whether configuration is that of a home shard whose replicas can recover from a crash without one voter.
+func ToleratesAbsentVoter(configuration *wire.Configuration) bool {
+	return configuration.ShardGuard != nil && !location.IsMoving(configuration) && len(configuration.Members) >= minShardVoterCount
+}
+
 // mayOmitVoter is rule 14.
 func (s *survey) mayOmitVoter(required round) bool {
 	newest := s.newest.Configuration
-	if newest.ShardGuard == nil || location.IsMoving(newest) || len(newest.Members) < minShardVoterCount ||
-		len(s.listOmittedIDs(required)) > 1 || s.engine.IsIntact(s.key, s.state) {
+	if !ToleratesAbsentVoter(newest) || len(s.listOmittedIDs(required)) > 1 || s.engine.IsIntact(s.key, s.state) {
 		return false
 	}
 	_, pending := s.engine.InspectLog(s.key, s.state)

@@ -101,6 +101,19 @@ func TestStatusCountsNoHomeShardThatServesAfterAPowerFailure(t *testing.T) {
 	require.Equal(t, []uint32{0, 50}, []uint32{status.UnavailableHomeShards, status.UnavailableSplits})
 }
 
+func TestStatusCountsEveryBlockedHomeShardOfThreeVoters(t *testing.T) {
+	c := newSizedCluster(t, 3, 3)
+	for _, node := range slices.Concat(c.getSiteNodes(1), c.getSiteNodes(2)) {
+		node.Crash()
+	}
+	for _, node := range c.getSiteNodes(1) {
+		node.Start()
+	}
+	c.RunFor(20 * time.Second)
+	require.Equal(t, wire.ErrorCode_ERROR_CODE_RECOVERY_BLOCKED, c.submitRead(0, 0).Error.GetCode())
+	require.EqualValues(t, location.ShardCount, c.collectStatus().UnavailableHomeShards)
+}
+
 func TestStatusCountsNoFinishedRestoreAfterACrash(t *testing.T) {
 	c := newCluster(t)
 	part := &wire.DocumentPart{Edits: []*wire.Edit{{Seq: 1, ClientId: "writer", ClientSeq: 1, Data: []byte("a")}}}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
+	"github.com/bivane/fabric/internal/consensus/recovery"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -205,7 +206,7 @@ func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 		c.census.Splits++
 	}
 	// A node says only whether any of its replicas is recovering. Those of a home shard can recover together, so the own one stands for all.
-	hasShardRecovered := location.IsShardKey(key) && !r.Engine.Catalog().IsRecovering(state) && failedCount <= 1
+	hasShardRecovered := recovery.ToleratesAbsentVoter(configuration) && !r.Engine.Catalog().IsRecovering(state) && failedCount <= 1
 	canVote := func(member *wire.Member) bool {
 		return isServing(member, memberBehind) || hasShardRecovered && getHealth(member) >= memberBehind
 	}
