@@ -61,7 +61,7 @@ INVENTORY is a CSV file with the columns node, site and host, and any keys of th
 }
 
 func (f *provisionFlags) provisionNodes(command *cobra.Command, inventoryFile string) error {
-	machines, err := f.readInventory(inventoryFile)
+	machines, shared, err := f.readInventory(inventoryFile)
 	if err != nil {
 		return err
 	}
@@ -89,6 +89,9 @@ func (f *provisionFlags) provisionNodes(command *cobra.Command, inventoryFile st
 		}
 		nodes = append(nodes, provisionedNode{machine.Name, machine.Site, machine.Hosts[0], filepath.Join(f.output.Directory, machine.Name), outcome})
 	}
+	if err := f.output.RecordSharedKeys(shared); err != nil {
+		return fmt.Errorf("--out: %w", err)
+	}
 	for _, name := range earlierNames {
 		if !slices.ContainsFunc(nodes, func(node provisionedNode) bool { return node.Name == name }) {
 			command.PrintErrf("Warning: node %q has left the inventory. Run `bivane node remove`, and then delete %s.\n", name, filepath.Join(f.output.Directory, name))
@@ -97,21 +100,20 @@ func (f *provisionFlags) provisionNodes(command *cobra.Command, inventoryFile st
 	return f.printNodes(command, nodes)
 }
 
-func (f *provisionFlags) readInventory(path string) (machines []*provision.Machine, err error) {
-	var shared config.Values
+func (f *provisionFlags) readInventory(path string) (machines []*provision.Machine, shared config.Values, err error) {
 	if f.settingsFile != "" {
 		if shared, err = config.ReadValues(f.settingsFile); err != nil {
-			return nil, fmt.Errorf("--settings: %w", err)
+			return nil, nil, fmt.Errorf("--settings: %w", err)
 		}
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if machines, err = provision.ParseInventory(content, shared); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return machines, nil
+	return machines, shared, nil
 }
 
 // prepareCredentials creates keys only in the first run. Later, new ones would lock every node or user out.

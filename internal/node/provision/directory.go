@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -26,6 +27,9 @@ const (
 	keyFile         = "node.key"
 	tokenKeyFile    = "token.pub"
 )
+
+// sharedKeysFile is beside the nodes' directories, and lists the keys of the last run's shared settings.
+const sharedKeysFile = ".shared-keys"
 
 // renewalPeriod is how long before its expiry a certificate is replaced.
 const renewalPeriod = 365 * 24 * time.Hour
@@ -123,13 +127,20 @@ func (o Output) CheckChange(m *Machine, credentials Credentials) error {
 // CheckSharedKeys refuses a machine whose earlier configuration has a value that no column explains. It is for a run without shared settings.
 func (o Output) CheckSharedKeys(m *Machine) error {
 	previous, _ := config.ReadValues(o.getPath(m, configFile))
+	recorded, _ := os.ReadFile(filepath.Join(o.Directory, sharedKeysFile))
 	for _, key := range slices.Sorted(maps.Keys(previous)) {
-		isDerived := key == "seeds" || key == "peer_advertise"
-		if !isDerived && !slices.Contains(m.titles, key) && fmt.Sprint(previous[key]) != fmt.Sprint(m.values[key]) {
+		isFromInventory := key == "seeds" || key == "peer_advertise" || slices.Contains(m.titles, key)
+		wasShared := !isFromInventory || slices.Contains(strings.Fields(string(recorded)), key)
+		if wasShared && fmt.Sprint(previous[key]) != fmt.Sprint(m.values[key]) {
 			return fmt.Errorf("node %q would lose its value of %s; pass --settings as in the earlier run, or with an empty file to drop the value", m.Name, key)
 		}
 	}
 	return nil
+}
+
+// RecordSharedKeys lets a later CheckSharedKeys tell a value of shared from that of a cell which was cleared since.
+func (o Output) RecordSharedKeys(shared config.Values) error {
+	return replaceFile(filepath.Join(o.Directory, sharedKeysFile), []byte(strings.Join(slices.Sorted(maps.Keys(shared)), "\n")))
 }
 
 // WriteMachine writes the files of m that are missing or differ.

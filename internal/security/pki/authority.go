@@ -121,8 +121,13 @@ func IsIssuedBy(certificate *x509.Certificate, path string) bool {
 	return slices.ContainsFunc(authorities, func(authority *x509.Certificate) bool { return certificate.CheckSignatureFrom(authority) == nil })
 }
 
-// IsTrustedBy reports whether the PEM file at path has this authority.
-func (a *Authority) IsTrustedBy(path string) bool { return IsIssuedBy(a.certificate.Leaf, path) }
+// IsTrustedBy reports whether the PEM file at path has the key of this authority, whose certificate need not be self-signed.
+func (a *Authority) IsTrustedBy(path string) bool {
+	authorities, _, _ := loadAuthorities(path)
+	return slices.ContainsFunc(authorities, func(trusted *x509.Certificate) bool {
+		return slices.Equal(trusted.RawSubjectPublicKeyInfo, a.certificate.Leaf.RawSubjectPublicKeyInfo)
+	})
+}
 
 func checkName(kind, name string) error {
 	if name == "" || !utf8.ValidString(name) || strings.ContainsAny(name, `/\`) || strings.ContainsFunc(name, unicode.IsControl) {
