@@ -99,6 +99,24 @@ test("a restore reverts a refused change inside the restored text", async () => 
   expect([text.toJSON(), await readStoredText()]).toEqual(["plan", "plan"]);
 });
 
+test("a restore is refused while the Y.Doc has half of a cache's change", async () => {
+  const { provider, doc, text } = await openSyncedEditor();
+  text.insert(0, "plan");
+  await provider.waitSaved();
+  const author = new Y.Doc();
+  Y.applyUpdate(author, Y.encodeStateAsUpdate(doc));
+  author.getText().insert(4, "missing from the cache");
+  author.once("update", (update) => Y.applyUpdate(doc, update, "cache"));
+  author.transact(() => {
+    author.getText().insert(5, "pending");
+    author.getText().delete(0, 4);
+  });
+  await expect(provider.restoreVersion(1)).rejects.toMatchObject({
+    code: "missing_yjs_dependency",
+  });
+  expect(await readStoredText()).toBe("plan");
+});
+
 test.each([4, 1 << 20, 5 << 20])(
   "of concurrent restores of %i bytes, one takes effect",
   async (length) => {

@@ -178,8 +178,12 @@ export class DocumentSync {
   /** A change of the Y.Doc could never be saved, or could be deleted by an edit that waits in the store. */
   get losesTyping(): boolean {
     const isDeleted = hasErrorCode(this.session.state.error, "deleted");
-    const isRefused = !!(this.detector.conflict ?? this.cacheGap.refusal);
-    return isDeleted || isRefused || this.restored.deletesShownContent;
+    return isDeleted || !!this.contentRefusal || this.restored.deletesShownContent;
+  }
+
+  /** Why the Y.Doc's content cannot be merged with the document's. */
+  get contentRefusal(): BivaneError | undefined {
+    return this.detector.conflict ?? this.cacheGap.refusal;
   }
 
   /** The document has refused the unsaved changes. */

@@ -162,7 +162,9 @@ export class YjsProvider extends StateEmitter<YjsProviderEvents, YjsProviderStat
       await waitFor(() => sync.state.isSynced);
       const isSaved = sync.createSavedCondition();
       await waitFor(() => isSaved() || !!sync.state.refusal);
-      if (session.state.error) throw session.state.error;
+      // The revert is computed from the Y.Doc, so the document must be able to get its changes.
+      const error = session.state.error ?? sync.contentRefusal;
+      if (error) throw error;
       return { isRefused: !isSaved() && sync.hasRefusedChanges };
     });
     await waitFor(() => sync.appliedSeq >= restoredSeq);
