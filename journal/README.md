@@ -21,6 +21,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [growth.md](decisions/growth.md): keeping logs and disks from growing with age, and the speed of a mass repair.
 - [damage.md](decisions/damage.md): confining a damaged block to the replicas in it.
 - [memory-accountant.md](decisions/memory-accountant.md): reserving memory before it is allocated.
+- [memory-of-loaded-replicas.md](decisions/memory-of-loaded-replicas.md): keeping repairs and edited documents within the memory budget.
 - [disk-reserve.md](decisions/disk-reserve.md): keeping a node with a full disk running.
 
 ### Network
@@ -99,12 +100,16 @@ describes the code at the time of its decision. [The documentation](../README.md
 ### Operations
 
 - [rolling-upgrades.md](decisions/rolling-upgrades.md): the cluster version, its gate, and stopping a set of nodes.
+- [cluster-version-6.md](decisions/cluster-version-6.md): a gate for three cluster versions.
 - [operations-api.md](decisions/operations-api.md): status and commands for the whole cluster from any node.
 - [health-audit.md](decisions/health-audit.md): counting documents that have no reachable replica.
 - [graceful-stop.md](decisions/graceful-stop.md): what a node hands over before it stops.
 - [void-disks.md](decisions/void-disks.md): what disks that return after a revival may do, and the lineages that replace generation arithmetic.
 - [backup-and-revival.md](decisions/backup-and-revival.md): consistent backups of a serving cluster, and reviving a group without a quorum.
 - [archive.md](decisions/archive.md): version history and continuous backup from the committed log.
+- [archive-coverage.md](decisions/archive-coverage.md): proving that a set of objects covers a requested state.
+- [deletion-duty.md](decisions/deletion-duty.md): repeating a deletion until the archive has it.
+- [copy-reservations.md](decisions/copy-reservations.md): keeping a refused or interrupted copy from writing or blocking its target.
 - [residency.md](decisions/residency.md): keeping a document on the nodes with a label.
 - [duties.md](decisions/duties.md): work that follows each change of a document, and survives its moves and failovers.
 - [lost-documents.md](decisions/lost-documents.md): restoring a lost document under its own ID.
@@ -112,6 +117,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 ### Gateway and clients
 
 - [store-hand-over.md](decisions/store-hand-over.md): a fixed subject, and how an unloaded subdocument passes on its changes.
+- [restore-version.md](decisions/restore-version.md): tying the restore of a version to the moment of its call.
 - [gateway-io.md](decisions/gateway-io.md): serving 100,000 connections with bounded memory.
 - [client-admission.md](decisions/client-admission.md): keeping floods, crowds and slow clients within a node's CPU time and memory.
 - [idle-connections.md](decisions/idle-connections.md): connections without goroutines, large Yjs rooms, and the distance to Hocuspocus.
@@ -163,22 +169,27 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [bench-design.md](decisions/bench-design.md): how the bench measures and checks 45 million edits.
 - [workday.md](decisions/workday.md): an eleventh of the workday and the bad day, and what to fix before the full size.
 - [full-size.md](decisions/full-size.md): the workday and the bad day with 20 million documents, and where their time goes.
+- [cost-of-0.4.1.md](decisions/cost-of-0.4.1.md): the main job before and after the fixes of 0.4.1.
 - [catalog.md](decisions/catalog.md): the catalog of replicas, its indexes, and the queue of repair.
 - [baseline.md](decisions/baseline.md): the first build that later versions are measured against.
 - [past-runs.md](decisions/past-runs.md): the benchmark results of earlier builds.
 
 ## Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. The [known issues](../docs/reference/known-issues.md) list those that are open, or link to the page that states the limit.
+Each file says who found a bug, how it showed, its cause, its fix and its test. The [known issues](../docs/reference/known-issues.md) list those that are open.
 
 - [A resumed node applied a large edit that its client had abandoned](bugs/abandoned-large-body.md)
 - [A move that had timed out undid the next, confirmed move](bugs/abandoned-move-undoes-next-move.md)
 - [Reads whose clients had left blocked later reads](bugs/abandoned-reads.md)
+- [An ack crosses the reset of a Hocuspocus provider's count (partly open)](bugs/ack-crosses-count-reset.md)
 - [A Yjs upload was stored long after its token had expired](bugs/announced-upload-outlives-token.md)
+- [A large append without `client_id` was stored by each node that its repetitions reached](bugs/anonymous-append-stored-at-each-node.md)
 - [An applied snapshot got the terminal `deleted`](bugs/applied-snapshot-gets-deleted.md)
+- [A restore from the archive gave another state, and said that it was right](bugs/archive-gives-another-state.md)
 - [The audit accepted `already_applied` too early, and ran only with tokens](bugs/audit-accepts-early-trim.md)
 - [The audit sometimes trimmed no window](bugs/audit-misses-trimmed-windows.md)
-- [A second provider of a Y.Doc had no visible cursor](bugs/awareness-clock-restarts.md)
+- [Peers ignored the cursor of a new provider for the same Y.Doc (partly open)](bugs/awareness-clock-restarts.md)
+- [A restarted node could give an edit the time of the previous one](bugs/backdated-edit-after-a-restart.md)
 - [A stored Yjs update with reused IDs was deleted or garbled in the background](bugs/background-yjs-id-conflict.md)
 - [A backup that overlapped a home shard's revival omitted documents](bugs/backup-during-revival.md)
 - [A backup could join pages of two histories](bugs/backup-joins-two-histories.md)
@@ -188,20 +199,27 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Backups and restores timed out on a slow link](bugs/backup-timeout-on-slow-link.md)
 - [Two differences in one transaction turned emoji into U+FFFD](bugs/batched-differences-corrupt-emoji.md)
 - [A node with a blocked event loop and contended CPUs answers after 10 s](bugs/blocked-loop-answers-late.md)
+- [A broken archive looked healthy, or gave no cause](bugs/broken-archive-looks-healthy.md)
 - [A browser repeated a snapshot, and its first copy overwrote a later one](bugs/browser-repeats-snapshot.md)
 - [A busy page skipped its stored edits](bugs/busy-page-skips-stored-edits.md)
-- [A bypassed voter with the only complete log never campaigned](bugs/bypassed-voter-never-campaigns.md)
 - [Healthy nodes were bypassed after a continent had returned](bugs/bypassed-after-a-heal.md)
+- [A bypassed voter with the only complete log never campaigned](bugs/bypassed-voter-never-campaigns.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bugs/ca-file-variable.md)
+- [A sync step 2 with a gap stores half of a change (open)](bugs/cache-gap-stores-half-of-a-change.md)
+- [A cache with a gap deleted saved content](bugs/cache-with-a-gap.md)
 - [After a revival, a repeated deletion registered nothing](bugs/cached-deletion-not-registered.md)
+- [A certificate with a byte order mark was refused](bugs/certificate-with-byte-order-mark.md)
 - [A change was lost if its own listener unloaded the subdocument](bugs/change-lost-at-destroy-in-listener.md)
 - [A replaced key file was not loaded](bugs/changed-key-file-is-not-reloaded.md)
+- [Changes between disconnect and connect were lost or reordered, and counted as saved](bugs/changes-while-disconnected.md)
 - [Reads of a large Yjs document failed for as long as a job wrote to it](bugs/changing-yjs-document-is-never-read.md)
 - [A Go checkpoint that was resumed twice doubled its edit](bugs/checkpoint-resumed-twice.md)
 - [A second tab deleted a closing tab's last edits](bugs/claim-deletes-unload-copy.md)
 - [Each read beside an editor merged a clean Yjs document on the event loop](bugs/clean-yjs-document-merged-at-each-read.md)
 - [Another subject could take a client ID](bugs/client-id-ownership-expired.md)
+- [The close code 1000 confirmed updates that were discarded](bugs/close-code-without-proof.md)
 - [Sessions and requests outlived client.close()](bugs/close-waits-for-token.md)
+- [The departure of a crowd blocked the event loop](bugs/closing-sessions-is-quadratic.md)
 - [Concurrent cold reads filled a link and never finished](bugs/cold-read-collapse.md)
 - [A commit waits for a throttled transfer](bugs/commit-waits-for-throttled-transfer.md)
 - [A Yjs snapshot with every update was refused](bugs/complete-yjs-snapshot-refused.md)
@@ -210,16 +228,25 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [No open finishes on very slow uplinks (open)](bugs/congestion-collapse.md)
 - [The console stayed green while its node was paused](bugs/console-of-paused-node.md)
 - [A second offline reload with an outdated cache deleted a saved paragraph](bugs/copied-cache-releases-deletion.md)
+- [A copy that stops before its reservation blocks its target](bugs/copy-blocks-target-before-reservation.md)
+- [A copy discards an acknowledged edit](bugs/copy-discards-acknowledged-edit.md)
+- [An edit to a copy is dropped, or is in its log twice](bugs/copy-inherits-client-windows.md)
+- [A copy keeps an earlier state of a subdocument](bugs/copy-keeps-stale-subdocument.md)
+- [A copy loses its source's residency](bugs/copy-loses-residency.md)
+- [A copy's subdocuments are empty](bugs/copy-omits-subdocuments.md)
 - [TypeScript's `create` returned false for a document that the call had created](bugs/create-returns-false-after-retry.md)
 - [Concurrent creations exceed `max_replicas`](bugs/creations-exceed-max-replicas.md)
 - [A damaged block on a nearly full disk stops the node](bugs/damage-on-low-disk-stops-node.md)
 - [A deleted document without a quorum was never erased](bugs/deleted-document-without-quorum.md)
+- [A provider was editable or saved without proof](bugs/deleted-subdocument-is-editable.md)
 - [Deleted Yjs text stayed readable](bugs/deleted-yjs-text-stays-readable.md)
 - [A repeated DELETE got 204, and the only PUT of a new ID got 200](bugs/deletion-and-creation-answers.md)
 - [Deleting an ID did not erase its kept replicas in a home shard that 4039bb0 had revived](bugs/deletion-keeps-unregistered-replicas.md)
+- [Deleted documents could not be restored, or came back](bugs/deletion-loses-unarchived-edits.md)
 - [A compaction that did not fit blocked every erasure](bugs/deletion-on-low-disk.md)
 - [A deletion from between disconnect and connect was not stored until the sync](bugs/deletion-while-disconnected-not-stored.md)
 - [The demo showed a stopped cluster as live](bugs/demo-of-stopped-cluster.md)
+- [Yjs updates with descending clocks took quadratic time](bugs/descending-yjs-ranges-are-quadratic.md)
 - [A large edit and its digest counted as retries of each other](bugs/digest-matches-large-edit.md)
 - [`disconnect` forgets the unsaved changes of an unloaded subdocument](bugs/disconnect-forgets-unloaded-subdocument.md)
 - [The runbook for original disks lost quorums, and then edits](bugs/disks-return-after-revival.md)
@@ -229,6 +256,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Limits that were documented after a failing run (open)](bugs/documented-limits.md)
 - [The wait for a drain never ended while replicas could not move](bugs/drain-waits-for-ever.md)
 - [A drain waits silently while another site is full](bugs/drain-waits-for-full-site.md)
+- [A drain or a repair waited for a label without naming it](bugs/drain-waits-for-label.md)
 - [A restore by 6312968 does not name the group that it replaced](bugs/earlier-restore-names-no-group.md)
 - [An edit from a pagehide listener that was older than the client was lost](bugs/early-pagehide-listener.md)
 - [An edit after an unpaired high surrogate damaged the next character](bugs/edit-after-unpaired-surrogate.md)
@@ -236,21 +264,31 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Each edit before an emoji retained a copy of the text after it](bugs/edit-before-emoji-retains-text.md)
 - [An edit was applied again as the profile's previous user's](bugs/edit-resent-as-previous-user.md)
 - [An edit without a subject was applied twice](bugs/edit-without-subject-applied-twice.md)
+- [A document that was being edited could not be deleted beside a slow bucket](bugs/edited-document-is-never-deleted.md)
+- [An empty document without a label blocks the restore of a labelled one](bugs/empty-document-blocks-labelled-restore.md)
 - [A format without effect damaged an emoji in the local `Y.Doc`](bugs/empty-format-damages-emoji.md)
 - [An empty command shifted a home shard's replies](bugs/empty-shard-command.md)
 - [An ID that 6312968 created again after a shard revival has two groups of one generation](bugs/equal-generations-after-upgrade.md)
 - [A refused append could take effect after its gateway had forgotten the fence count](bugs/evicted-fence-count.md)
 - [At a low limit on open files, eviction closes peer connections that are in use](bugs/eviction-closes-active-connections.md)
+- [The demo and the Tiptap example showed no failure](bugs/example-pages-hang.md)
 - [A forgotten client's edit was applied twice (partly open)](bugs/expired-client-applied-twice.md)
 - [One failed getToken showed a stored draft to the next user](bugs/failed-token-shows-previous-draft.md)
 - [A failed write discarded a y-websocket client's last updates](bugs/failed-write-discards-updates.md)
+- [Any reply counted as a stored object](bugs/fallback-page-counts-as-stored.md)
 - [A node reported an ID conflict between two encodings of one value](bugs/false-id-conflict-for-yrs-content.md)
 - [A provider reported an ID conflict with its own map key](bugs/false-id-conflict-on-own-key.md)
 - [A modified map value from a cache was reported as an ID conflict](bugs/false-yjs-id-conflict.md)
 - [A fault with pauses above 40 s moved its documents each time](bugs/fault-with-long-pauses.md)
+- [The change feed discarded its progress during an outage](bugs/feed-discards-progress.md)
+- [A partial partition of an owner keeps its edits out of the feed](bugs/feed-lags-behind-a-partial-partition.md)
+- [The change feed lags while a home shard has no quorum](bugs/feed-lags-without-a-home-shard.md)
+- [The change feed missed a snapshot of the same seq and size](bugs/feed-misses-equal-size-snapshot.md)
+- [The change feed never had the changes of a slow home shard](bugs/feed-starves-slow-shards.md)
 - [A move in progress undid a later move to the current site](bugs/fenced-move-undoes-later-move.md)
-- [A fenced snapshot overwrote its successful retry](bugs/fenced-snapshot-overwrites-retry.md)
 - [An append took effect after its refusal, through a second attempt](bugs/fenced-refusal-runs-again.md)
+- [A fenced snapshot overwrote its successful retry](bugs/fenced-snapshot-overwrites-retry.md)
+- [A finalization shut out an old node that served](bugs/finalize-passes-serving-node.md)
 - [A page of 4039bb0 deleted or doubled another user's stored edits](bugs/first-release-deletes-foreign-queue.md)
 - [An edit that the first release stored was applied again under the next user](bugs/first-release-edit-applied-twice.md)
 - [A revival by the first release did not supersede a longer log](bugs/first-release-revival-lowers-index.md)
@@ -258,9 +296,13 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Flapping links added moves](bugs/flapping-links-add-moves.md)
 - [A flush that would have freed space waited for space, and blocked every erasure](bugs/flush-space-check-blocks-erasures.md)
 - [A follower without disk space made a move fail with `move_refused`](bugs/follower-size-refusal-fails-move.md)
+- [Status counted serving documents as unavailable](bugs/followers-behind-count-as-emptied.md)
+- [y-websocket stopped after an outage that outlasted its token](bugs/following-socket-uses-old-token.md)
+- [Each forceSync uploaded a provider's unstored updates again](bugs/force-sync-repeats-upload.md)
 - [A node with a damaged catalog erased a replica that a revived home shard did not list yet](bugs/forgotten-replica-erased-after-revival.md)
 - [A node that could not start still raised the disk format](bugs/format-raised-before-lock.md)
 - [A deletion before a shard revival left the document's bytes at a former holder](bugs/former-holder-not-erased-after-revival.md)
+- [A full disk and one failure stop a document's edits](bugs/full-disk-and-failure-stop-edits.md)
 - [A node with a full disk stayed down after space was freed](bugs/full-disk-stays-full.md)
 - [A full document refused a deletion by PATCH](bugs/full-document-refuses-patch-deletion.md)
 - [The library's own copies filled localStorage, and the next edit was lost](bugs/full-local-storage.md)
@@ -273,40 +315,61 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An HTTP request in a callback of the Go library never left a silent node](bugs/go-request-in-callback.md)
 - [Idle sockets held every handshake slot of the peer port](bugs/handshake-slots.md)
 - [Status called a node without any token key healthy](bugs/healthy-without-token-keys.md)
-- [A stopping node discarded the updates of a y-websocket client that has left (partly open)](bugs/held-yjs-update-discarded-at-stop.md)
+- [A stopping node discarded the updates of a y-websocket client that has left](bugs/held-yjs-update-discarded-at-stop.md)
 - [A held y-websocket change was discarded while an earlier one was being retried](bugs/held-yjs-update-discarded-behind-retried-one.md)
 - [A node without memory discarded the updates of a y-websocket client that has left](bugs/held-yjs-update-discarded-without-memory.md)
 - [A held y-websocket change was discarded during an outage](bugs/held-yjs-update-lost-in-outage.md)
 - [Held y-websocket updates made a node refuse all appends, and exceed its memory](bugs/held-yjs-updates-fill-the-node.md)
 - [Held y-websocket updates are lost if their documents do not fit into memory together](bugs/held-yjs-updates-of-large-documents.md)
+- [Hocuspocus refused a user who had a valid token](bugs/hocuspocus-refuses-valid-user.md)
+- [A Hocuspocus provider reported edits as saved that it had never sent](bugs/hocuspocus-second-handshake.md)
+- [Creations collapsed at one slow owner of home shards](bugs/home-shard-collapse.md)
 - [An idle HTTP client was told to start again](bugs/idle-http-client-gets-gap.md)
+- [Idle HTTP connections of one tenant excluded all others](bugs/idle-http-connections-exclude-others.md)
+- [The Hocuspocus import failed on a database in WAL mode](bugs/import-fails-on-wal-database.md)
+- [The import of a node's own snapshot discarded its versions](bugs/import-of-own-snapshot-discards-versions.md)
 - [An incomplete upload kept the owner's memory for a minute](bugs/incomplete-payload-keeps-memory.md)
 - [A report drew an infinite latency as 10 or 100 ms](bugs/infinite-latency-in-chart.md)
 - [No `init` succeeded after the arbiter had lost its disk](bugs/init-after-arbiter-disk-loss.md)
 - [`init` could place the home shards on a part of the ring](bugs/init-on-partial-ring.md)
 - [Text inserted within a surrogate pair left the editor and the document different](bugs/insertion-inside-pair-diverges-editor.md)
-- [An emulated isolation that began during a join never ended](bugs/isolation-during-join-never-ends.md)
+- [An interrupted restore from the archive could not be finished](bugs/interrupted-archive-restore-cannot-finish.md)
+- [A copy cannot be repeated, or blocks its target](bugs/interrupted-copy-blocks-target.md)
 - [A y-websocket download that outlasted its token never ended](bugs/interrupted-yjs-download.md)
+- [An isolated node refuses listings and the change feed](bugs/isolated-node-refuses-listing.md)
+- [An emulated isolation that began during a join never ended](bugs/isolation-during-join-never-ends.md)
 - [Jitter drove a node's uplink to its lowest rate](bugs/jitter-throttles-uplink.md)
+- [A node keeps content whose label it has lost](bugs/label-check-omits-inactive-replicas.md)
 - [A node was safe to stop while another voter still needed a state transfer](bugs/lagging-voter.md)
+- [Large appends ended a conditional writer's reservation](bugs/large-appends-end-a-reservation.md)
 - [One edit with a client_seq above 2^53 blocked every TypeScript reader](bugs/large-client-seq-blocks-typescript.md)
 - [One large client_seq made a document unreadable in TypeScript](bugs/large-client-seq.md)
+- [A large Yjs document could not be read at its editor's node](bugs/large-document-unreadable-beside-editor.md)
 - [A large first Open or Request got no answer](bugs/large-open-gets-no-answer.md)
 - [A restore of large documents stalled in an idle cluster](bugs/large-restore-stalls.md)
 - [Concurrent requests on large Yjs documents almost all failed](bugs/large-yjs-requests-collapse.md)
 - [A restarted last survivor refused `remove --lost` with advice that could not work](bugs/last-survivor-wrong-advice.md)
+- [The audit saw answers just after 5 s](bugs/late-answers-in-the-audit.md)
 - [A burst of cold reads got its first bytes after 8 to 14 s](bugs/late-cold-reads.md)
 - [`doc.gc = false` was ignored after the provider's creation](bugs/late-gc-option-is-ignored.md)
 - [A late repetition gives a provider deleted text (open)](bugs/late-repetition-of-deleted-text.md)
+- [y-websocket clients of a full node missed the last edit](bugs/late-y-websocket-deliveries.md)
 - [A compaction or a Yjs update was answered after 6 to 9 s](bugs/late-yjs-request.md)
 - [A click before the first sync let two Lexical typists delete a saved paragraph](bugs/lexical-early-caret-deletes-text.md)
+- [The libraries stored labelled content in unlabelled documents](bugs/libraries-drop-residency.md)
+- [A provider refused a local deletion as half of a cache's change](bugs/local-deletion-counts-as-cache-gap.md)
+- [One locked object stopped the expiry](bugs/locked-object-stops-expiry.md)
 - [The test of lost documents fails on a busy host](bugs/loss-test-fails-on-busy-host.md)
+- [A `DELETE` with another `history_id` deleted a lost document](bugs/lost-document-deleted-with-wrong-history.md)
 - [Deleting a lost document left its bytes on former holders](bugs/lost-document-not-erased.md)
+- [An inspection, or a restore call with a bad ID, stopped nodes](bugs/maintenance-call-panics-nodes.md)
 - [The search for overwritten map values stalled a room and exhausted a node's memory](bugs/map-search-stalls-room-and-node.md)
 - [Different content under one Yjs ID counted as saved (partly open)](bugs/missed-id-conflicts.md)
+- [A test of a crowded node failed now and then](bugs/mock-pong-resets-spread.md)
 - [The answers to a move were not final](bugs/move-answers.md)
 - [Documents moved onto nodes that a drain had reported as drained](bugs/move-onto-drained-node.md)
 - [A nearly full node never reclaimed deleted data](bugs/nearly-full-disk-never-reclaims.md)
+- [A new request takes the result of an earlier, equal one](bugs/new-request-takes-an-earlier-result.md)
 - [The tombstone of an unregistered newer document blocked moves of the registered one](bugs/newer-tombstone-blocks-moves.md)
 - [The next editor received deleted Yjs text (partly open)](bugs/next-editor-receives-deleted-text.md)
 - [nginx refuses some valid document IDs (open)](bugs/nginx-refuses-valid-ids.md)
@@ -315,6 +378,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [One node without token keys turned authorization off](bugs/node-without-token-keys.md)
 - [A nested subdocument's draft was lost when its parent was moved during its own transaction](bugs/observer-move-drops-nested-draft.md)
 - [An edit from a page that never connected was reported as expired](bugs/offline-edit-reported-expired.md)
+- [Text that was pasted and deleted offline reached a later reader](bugs/offline-paste-is-sent.md)
 - [After an offline reload, typing went into an old state of the draft and was deleted](bugs/offline-reload-shows-old-draft.md)
 - [An offline replica kept a deleted document's bytes if the document had moved first](bugs/offline-replica-not-erased-after-move.md)
 - [A tab with the first release erased newer stored edits](bugs/old-tab-erases-stored-edits.md)
@@ -332,24 +396,38 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A resumed node reported its pause as a blocked event loop](bugs/pause-reported-as-blocked-loop.md)
 - [Peer connections took the store's file descriptors](bugs/peers-take-store-descriptors.md)
 - [`PendingEdits` left out the edits of a resumed checkpoint (partly open)](bugs/pending-edits-omit-checkpoint.md)
+- [Pending Yjs insertions froze each owner of their document](bugs/pending-yjs-clients-block-owner.md)
 - [A replacement was accepted behind a pending Yjs update](bugs/pending-yjs-element-counts-as-dependency.md)
+- [After a planned stop of all nodes, one absent node blocked most documents](bugs/planned-stop-leaves-moves.md)
 - [A forwarding pointer blocked an ID that its revived home shard lacked](bugs/pointer-blocks-free-id.md)
 - [Presence above 16 MiB was dropped without a refusal](bugs/presence-overflow.md)
+- [An older binary's backup dropped labels](bugs/previous-binary-backup-drops-residency.md)
 - [In a full document, the provider's deletion overtook a waiting paste](bugs/provider-deletion-overtakes.md)
+- [`provision` dropped the shared keys](bugs/provision-drops-shared-keys.md)
+- [`provision` needed the bucket's credentials](bugs/provision-needs-bucket-credentials.md)
+- [`provision` trusted a retired authority again](bugs/provision-trusts-retired-authority.md)
 - [Queued reads never finished if their documents got new snapshots](bugs/queued-read-of-replaced-snapshot.md)
 - [Queued native requests ran after their token had expired](bugs/queued-request-outlives-token.md)
 - [A backup omitted documents at a site with two nodes](bugs/queued-transfer-behind-router.md)
+- [A restore or a revival discarded the queued updates of clients that had left](bugs/queued-update-discarded-in-new-history.md)
+- [A queued update is on one disk (open)](bugs/queued-update-has-one-copy.md)
 - [A node without any token key stayed ready](bugs/ready-without-token-keys.md)
 - [A y-websocket client that reconnected lost the cursors of idle providers](bugs/reconnect-hides-provider-cursors.md)
 - [A refresh could add a subject to a session](bugs/refresh-adds-subject.md)
+- [An append took effect after a missing document had refused its repetition](bugs/refusal-by-missing-document.md)
+- [One client's refusals starve other HTTP writers](bugs/refusals-starve-http-writers.md)
 - [A certificate that a reload had refused served HTTPS](bugs/refused-certificate-serves-https.md)
+- [A refused copy creates its target](bugs/refused-copy-creates-target.md)
 - [A refused HTTP append created its document](bugs/refused-http-append-creates-document.md)
 - [A refused move has cancelled another move](bugs/refused-move-cancels-another.md)
+- [A refused write creates a labelled document before the finalization](bugs/refused-patch-creates-labelled-document.md)
+- [A Yjs update was stored after its refusal](bugs/refused-patch-is-stored.md)
 - [A fenced or older snapshot changed a Yjs document](bugs/refused-snapshot-changes-document.md)
 - [One refused stored edit ended every later session](bugs/refused-stored-edit-ends-sessions.md)
 - [A refused stored edit is uploaded again without backoff](bugs/refused-stored-edit-has-no-backoff.md)
 - [A refused subdocument left its provider unsaved for good](bugs/refused-subdocument-never-saved.md)
 - [A refused value blocks the stored draft of a subdocument's next instance](bugs/refused-value-blocks-next-subdocument.md)
+- [Refused Yjs edits of one tenant delayed all others](bugs/refused-yjs-edits-have-no-cost.md)
 - [Moves from several owners take their target beyond its memory budget](bugs/relay-queues-exceed-memory.md)
 - [Concurrent cold reads through a relay never finished](bugs/relayed-read-collapse.md)
 - [Moves of recently read documents made their target refuse reads](bugs/relays-retain-snapshots.md)
@@ -359,8 +437,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A removed authority kept its connections](bugs/removed-authority.md)
 - [A removed token key stayed valid if it was the only one in its file](bugs/removed-token-key-stays-valid.md)
 - [The documented renewal of a certificate broke HTTPS](bugs/renewal-loses-hosts.md)
+- [A repair held the memory that it needed](bugs/repair-holds-its-memory.md)
+- [Many repairs of a home shard looked like a revival](bugs/repairs-look-like-a-revival.md)
 - [A repeated `append --lines` compared another subject's edits](bugs/repeated-lines-of-another-subject.md)
 - [A restore that was repeated after a shard revival gave a document two owners](bugs/repeated-restore-gives-two-owners.md)
+- [An owner that a batch of repairs has replaced is not told](bugs/replaced-owner-is-not-told.md)
 - [Replaced snapshots of one seq stay in the log](bugs/replaced-snapshots-stay-in-log.md)
 - [A saved y-websocket update is not replayed into a document that barely fits](bugs/replay-skips-reload-queue.md)
 - [Waiting requests stop the edits of their connection](bugs/requests-stop-connection.md)
@@ -370,62 +451,82 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An import that a late chunk had restarted could lack edits](bugs/restarted-import-has-a-gap.md)
 - [A newer document whose nodes restart before a second revival loses its ID](bugs/restarted-newer-document-loses-id.md)
 - [A restarted node kept the content of a deleted ID](bugs/restarted-node-keeps-deleted-id.md)
+- [A restore call with wrong numbers stopped owners](bugs/restore-call-panics-replicas.md)
 - [A site that stopped during a restore failed all its remaining documents](bugs/restore-fails-at-stopped-site.md)
+- [A restore failed on a throttled or slow bucket](bugs/restore-fails-on-a-congested-bucket.md)
 - [A restore into an empty document kept its history](bugs/restore-into-empty-document.md)
+- [A restore kept using a node that was isolated or paused](bugs/restore-keeps-isolated-entry-node.md)
 - [A repeated restore reported a changed document as verified](bugs/restore-verifies-other-content.md)
+- [restoreVersion deleted later text, doubled the document, or did nothing](bugs/restore-version-is-not-tied-to-its-call.md)
+- [restoreVersion did not finish while its caller typed, or after a refused change](bugs/restore-version-waits-for-later-changes.md)
 - [A restore never ended if its node owned a large document of the file](bugs/restore-waits-for-own-memory.md)
 - [A checkpoint that was resumed twice acknowledged edits that were never stored](bugs/resumed-checkpoint.md)
 - [The retry of a large Yjs import got a terminal 413, although it was stored](bugs/retried-yjs-import-refused.md)
 - [A displaced document does not return to its retained copy on a nearly low disk](bugs/return-ignores-retained-copy.md)
+- [A client that had returned to its site had no standby for 10 to 20 s](bugs/returned-client-has-no-standby.md)
 - [Disks that returned after a revival gave a document two owners](bugs/returned-disks-give-two-owners.md)
 - [Text in a reloaded subdocument was called saved and never stored](bugs/reused-yjs-ids.md)
+- [A revival applied a deletion that had never taken effect](bugs/revival-applies-uncommitted-deletion.md)
 - [A home shard was revived from a replica that repair had replaced](bugs/revival-from-replaced-replica.md)
+- [`revive` printed a seq above the edits that it had lost](bugs/revival-reports-seq-beyond-lost-edits.md)
+- [`revive` omitted the documents whose recovery was blocked](bugs/revive-omits-blocked-documents.md)
 - [`bivane revive` omitted documents and reported success](bugs/revive-omits-documents.md)
 - [`bivane revive` could not revive a group whose survivor still led it](bugs/revive-refused-by-growing-log.md)
+- [A revived open document was listed as empty](bugs/revived-document-listed-as-empty.md)
 - [A revived home shard never learned of the creations and moves that it had missed](bugs/revived-shard-misses-documents.md)
+- [A revocation ended the session of a user who still got tokens](bugs/revocation-ends-entitled-session.md)
+- [Two ways past a revocation (open)](bugs/revocation-has-gaps.md)
+- [Many revocations of one subject froze a node](bugs/revocations-block-event-loop.md)
 - [The overlay formed two rings that never merged](bugs/rings-that-never-merge.md)
-- [One broken link let `remove --lost` remove a running node](bugs/running-node-removed-as-lost.md)
+- [A room opens before its node knows of the document's label (partly open)](bugs/room-opens-before-its-label-is-known.md)
 - [A process that keeps writing takes the disk reserve (open)](bugs/runaway-writer-takes-reserve.md)
+- [One broken link let `remove --lost` remove a running node](bugs/running-node-removed-as-lost.md)
 - [A node was `safe_to_stop` in a report that listed its co-voter as unreachable](bugs/safe-to-stop-beside-unreachable-voter.md)
+- [`safe-to-stop` counted on a full disk](bugs/safe-to-stop-counts-full-disk.md)
+- [`safe-to-stop` missed the hung disk of an idle node](bugs/safe-to-stop-misses-hung-disk.md)
 - [`waitSaved` resolved for a change that Yjs had not reported yet](bugs/saved-during-unreported-transaction.md)
 - [isSaved was true while a refused edit waited in the store](bugs/saved-with-waiting-stored-edit.md)
 - [The replay of saved y-websocket updates discarded some, and kept those of deleted documents](bugs/saved-yjs-updates-discarded-or-kept.md)
 - [A large file of saved y-websocket updates kept the restarted node overloaded](bugs/saved-yjs-updates-overload-the-next-start.md)
+- [After 256 uploads a version had bytes that nobody wrote](bugs/second-upload-hides-snapshots.md)
 - [A home shard's record count was too low after a crash](bugs/shard-record-count.md)
+- [A home shard's revival replaced intact documents with empty ones](bugs/shard-revival-commits-overwritten-creations.md)
+- [A retried snapshot lost its content, and reading it ended the nodes](bugs/shared-parts-discarded.md)
 - [A short read waited for the transfers of other readers](bugs/short-read-waits.md)
-- [y-websocket clients of a full node missed the last edit](bugs/late-y-websocket-deliveries.md)
 - [A node that started on a slow disk accepted connections and was silent](bugs/silent-starting-node.md)
-- [A node panicked when a site failed during a placement review](bugs/site-fails-during-a-review.md)
-- [A restarted node could give an edit the time of the previous one](bugs/backdated-edit-after-a-restart.md)
-- [An owner that a batch of repairs has replaced is not told](bugs/replaced-owner-is-not-told.md)
-- [A room opens before its node knows of the document's label (open)](bugs/room-opens-before-its-label-is-known.md)
 - [A subscriber heard nothing while a slow link delayed its edits (partly open)](bugs/silent-subscriber.md)
-- [Creations collapsed at one slow owner of home shards](bugs/home-shard-collapse.md)
-- [The audit saw answers just after 5 s](bugs/late-answers-in-the-audit.md)
-- [One client's refusals starve other HTTP writers](bugs/refusals-starve-http-writers.md)
+- [A node panicked when a site failed during a placement review](bugs/site-fails-during-a-review.md)
+- [A slow append without `client_id` was stored, but got an error](bugs/slow-anonymous-append-loses-its-ack.md)
 - [A starting node with a slow clock accepted expired tokens](bugs/slow-clock-at-start.md)
 - [A follower with a slow disk exceeded `memory_mb`](bugs/slow-disk-exceeds-memory.md)
-- [A retried snapshot lost its content, and reading it ended the nodes](bugs/shared-parts-discarded.md)
 - [Slow downloads make a node refuse another large document](bugs/slow-downloads.md)
 - [The TypeScript client keeps a dead connection for 16 s to minutes](bugs/slow-failover-after-repeated-silences.md)
 - [A slow move blocked the repair and the deletion of its document](bugs/slow-move-blocks-repair.md)
 - [A read that was slower than the snapshots never succeeded](bugs/slow-read-never-succeeds.md)
 - [Writing every stored document after a restart takes more than 10 s (open)](bugs/slow-recovery-of-stored-documents.md)
 - [A slow y-websocket client was not recognised when it returned](bugs/slow-yjs-client-not-recognised.md)
+- [A home shard of three voters can have two owners](bugs/small-home-shard-has-two-owners.md)
 - [A Yjs snapshot ahead of the document erased an acknowledged edit](bugs/snapshot-ahead-skips-check.md)
 - [One invalid edit kept a snapshot's content from connected clients](bugs/snapshot-content-misses-clients.md)
+- [A snapshot ignored the residency of its token](bugs/snapshot-ignores-residency-claim.md)
 - [A small snapshot was refused only after 5.7 s](bugs/snapshot-refused-late.md)
+- [A snapshot replaced the content of a Yjs document under the same IDs](bugs/snapshot-replaces-content-of-ids.md)
 - [A token with only `snapshot` appended edits](bugs/snapshot-token-appends.md)
 - [Behind nginx, a snapshot waits 150 s for a hung node](bugs/snapshot-waits-for-hung-node.md)
 - [Late fragments of an earlier connection entered another request](bugs/spliced-payload.md)
 - [A stale replica suspended an intact document, and an older tombstone then hid it](bugs/stale-replica-suspends-intact-document.md)
 - [A stalled upload blocked the next restore](bugs/stalled-restore-upload.md)
+- [State vectors were outside the memory budget](bugs/state-vectors-exceed-budget.md)
 - [Status omitted a document whose replicas had all vanished in rollbacks](bugs/status-after-rollbacks.md)
+- [Status counted finished restores as unfinished](bugs/status-counts-finished-restore.md)
+- [Status counted serving home shards as unavailable](bugs/status-counts-serving-shards.md)
 - [Status omitted lost documents whose move a revived home shard had missed](bugs/status-misses-moved-lost-document.md)
 - [Status omits a document that is lost just after its move](bugs/status-omits-document-lost-after-move.md)
 - [Status omits half-restored documents](bugs/status-omits-half-restored-documents.md)
+- [Status omitted revived documents that served nobody](bugs/status-omits-revived-documents.md)
 - [A stopping node delayed creations at other sites](bugs/stop-delays-creations.md)
 - [Two voters that stopped together passed the ownership back and forth](bugs/stopping-voters-exchange-ownership.md)
+- [`--stored-before` admitted objects from after its limit](bugs/stored-before-admits-later-objects.md)
 - [After a restore, one stored edit blocked every later edit](bugs/stored-edit-blocks-after-restore.md)
 - [A stored edit was sent as the next user's](bugs/stored-edit-sent-as-next-user.md)
 - [Stored edits were never sent](bugs/stored-edits-never-sent.md)
@@ -433,13 +534,16 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Stored edits wait for up to 10 minutes after an outage](bugs/stored-edits-wait-after-reconnects.md)
 - [Stored edits waited after an outage of the token backend](bugs/stored-edits-wait-after-token-outage.md)
 - [A provider applies half of a change that the document already stores (open)](bugs/stored-half-of-yjs-change.md)
+- [A read at a time before 1970 ended three archivers](bugs/stored-object-panics-archiver.md)
 - [A reload with offline edits deleted saved content](bugs/stored-yjs-updates-before-history.md)
 - [Stored typing was never sent between an undone paste and a paste that does not fit](bugs/stored-yjs-updates-behind-undone-paste.md)
 - [Stored Yjs updates deleted saved text when their dependency was lost (partly open)](bugs/stored-yjs-updates-without-dependency.md)
+- [Google Cloud Storage, Object Lock and write-once buckets refused uploads](bugs/stores-refuse-uploads.md)
 - [Typing in a subdocument is stored as the previous user's](bugs/subdocument-edit-has-previous-author.md)
 - [Offline reloads of an edited subdocument take quadratic memory](bugs/subdocument-reloads-take-quadratic-memory.md)
 - [A provider's state omitted a subdocument during a transaction](bugs/subdocument-state-is-late.md)
 - [A subject's new edit was acknowledged as another writer's retry](bugs/subject-edit-taken-for-shared-edit.md)
+- [An offline edit through `provider.session` ended the session](bugs/submitted-edit-ends-provider.md)
 - [After a shard revival by 4039bb0 and a later one, `revive` chose the older document without a warning](bugs/successor-of-first-release-revival.md)
 - [A returning disk's deletion erased a revived document](bugs/superseded-deletion-erases-revived-document.md)
 - [A home shard's former voters served beside its revival (open)](bugs/superseded-home-shard-serves.md)
@@ -452,28 +556,44 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Admitted transfers overfilled a node](bugs/transfers-overfill-node.md)
 - [A block that failed one read was quarantined](bugs/transient-read-error-quarantines.md)
 - [A trimmed window acknowledged other bytes](bugs/trimmed-window-acks-other-bytes.md)
+- [A restore took a truncated listing for the whole bucket](bugs/truncated-bucket-listing.md)
+- [Returned disks cost new documents their quorum](bugs/two-replicas-on-emptied-nodes.md)
 - [The TypeScript library took already_applied as proof for other bytes](bugs/typescript-already-applied-without-proof.md)
 - [The TypeScript library reported an applied edit as refused](bugs/typescript-applied-edit-reported-refused.md)
 - [A node with an unconfirmed clock ended a y-websocket client that had a valid token](bugs/unconfirmed-clock-ends-y-websocket.md)
 - [An undo turned a saved emoji into U+FFFD](bugs/undo-corrupts-saved-emoji.md)
+- [An undo from a former bucket fails for documents that have changed since](bugs/undo-from-former-bucket.md)
+- [An undo omits a document that was empty at its time](bugs/undo-omits-empty-document.md)
+- [An undo read a drill's documents, and a restored cluster could not undo a deletion](bugs/undo-reads-another-cluster.md)
 - [A change that Yjs cannot encode ended the process](bugs/unencodable-yjs-change.md)
 - [A deleted document's update stays in an unlinked file](bugs/unlinked-file-keeps-deleted-update.md)
 - [On a nearly full disk, a few small deleted documents kept their edits](bugs/unpatchable-block.md)
 - [An unregistered replica blocks its node's drain](bugs/unregistered-replica-blocks-drain.md)
 - [A closed y-websocket connection held an update outside the memory budget](bugs/unreserved-held-yjs-update.md)
 - [An unused claim made a token invalid](bugs/unused-claims.md)
+- [Edits that the browser's store could not hold or read were forgotten](bugs/unwritten-edits-are-forgotten.md)
 - [A y-websocket update behind a paste is discarded unread](bugs/update-behind-paste-is-unread.md)
+- [updateYDoc spread a format, invited a double change, and dropped subdocuments](bugs/update-ydoc.md)
 - [The upgrade steps did not say to check for absent nodes](bugs/upgrade-steps-omit-absent-node.md)
+- [A node that had missed the finalization stayed refused after its upgrade](bugs/upgraded-absent-node-stays-refused.md)
+- [A revoked user's upload was stored](bugs/upload-outlasts-revocation.md)
+- [A version was 200 without its edits](bugs/version-read-gets-snapshot.md)
+- [A viewer hides the awareness state of another subject (open)](bugs/viewer-hides-awareness.md)
 - [Queued native requests took a node's memory budget](bugs/waiting-requests-take-memory.md)
 - [A room that waits for a dependency keeps its node over budget](bugs/waiting-room-exceeds-budget.md)
 - [Checks of load and failovers had been weakened](bugs/weakened-load-checks.md)
 - [Rebuilding client windows blocked new clients for seconds](bugs/window-rebuild-blocks-new-clients.md)
 - [A wiped node that is its own only seed took itself for the cluster](bugs/wiped-seed-ready-too-early.md)
+- [Broadcasts, listings, version reads and HTTP requests had no tenant share](bugs/work-without-a-tenant-share.md)
+- [A writer among many misses the first broadcasts](bugs/writer-misses-first-broadcasts.md)
 - [A y-websocket client in Node never syncs a document above 100 MiB (open)](bugs/ws-message-limit.md)
 - [After a revival, a node discarded a y-websocket user's next update](bugs/y-websocket-author-of-another-history.md)
 - [A y-websocket client reconnected for ever without a close code](bugs/y-websocket-reconnects-without-close-code.md)
 - [A y-websocket change overtook earlier ones](bugs/yjs-change-overtakes-earlier-ones.md)
 - [A y-websocket update was lost if its dependency waited at another node](bugs/yjs-dependency-waits-at-another-node.md)
+- [A node refuses a provider of a Yjs document that it cannot decode](bugs/yjs-document-exceeds-memory-budget.md)
+- [The owner's copy of a Yjs snapshot was outside the memory budget](bugs/yjs-index-copy-outside-budget.md)
+- [The Yjs index waited for the memory of the edits that waited for it](bugs/yjs-index-waits-for-its-waiters.md)
 - [A tab's stored Yjs edit waited behind another tab's refused paste](bugs/yjs-queue-waits-behind-other-tab.md)
 - [A Yjs queue of the first release deleted saved text after a restore](bugs/yjs-queue-without-metadata.md)
 - [A read of a large Yjs document was silent for over 5 s](bugs/yjs-read-waits-for-erasure.md)
