@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/wire"
+	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/network/link"
 )
@@ -132,4 +133,25 @@ func (r *Recovery) HandleMemberBehind(key string, peer *link.Peer) {
 func (r *Recovery) compareAgain(key string, peer *link.Peer) {
 	r.next.replicas[sharedReplica{key, peer}] = true
 	r.sweep.RequestPass(r.retryDelay)
+}
+
+// watchDiskSpace ends the backoff of the passes when the disk pressure of peer falls, because a closed group catches up only in a pass.
+func (r *Recovery) watchDiskSpace(peer *link.Peer) {
+	if pressure := peer.GetDiskPressure(); pressure != host.PressureNone {
+		r.awaitedPressures[peer] = max(r.awaitedPressures[peer], pressure)
+		r.spaceTimer.RunWithin(minRetryDelay)
+	}
+}
+
+func (r *Recovery) checkAwaitedSpace() {
+	for peer, pressure := range r.awaitedPressures {
+		if peer.GetDiskPressure() < pressure {
+			r.retryDelay = minRetryDelay
+			r.sweep.RequestPass(0)
+			return
+		}
+	}
+	if len(r.awaitedPressures) > 0 {
+		r.spaceTimer.RunWithin(minRetryDelay)
+	}
 }

@@ -27,6 +27,8 @@ func (s *survey) reconcileReplicas(answers round) {
 			if answer.isLost() || !hasLeader || s.newest.Configuration.Deleted {
 				isTracked = false
 				s.compareAgain(s.key, answer.peer)
+				s.watchDiskSpace(answer.peer)
+				s.watchDiskSpace(s.links.Self())
 			}
 			if answer.isLost() {
 				s.findings.markDeficient(s.key, answer.member.ReplicaId)

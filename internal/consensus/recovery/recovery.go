@@ -85,6 +85,9 @@ type Recovery struct {
 	absences map[*link.Peer]*absence
 	// postponed holds the peers whose comparison waits for their own recovery.
 	postponed map[*link.Peer]bool
+	// awaitedPressures holds the pressure of each low disk whose replica the last pass found unsettled, and spaceTimer watches them.
+	awaitedPressures map[*link.Peer]host.DiskPressure
+	spaceTimer       *host.Timer
 	// The running pass makes the current comparisons, and the next pass the next ones.
 	current, next comparisons
 	retryDelay    time.Duration
@@ -102,6 +105,7 @@ func New(env *host.Environment, links *link.Manager, cluster *membership.Members
 		absences: map[*link.Peer]*absence{}, postponed: map[*link.Peer]bool{}, next: newComparisons(), registrations: map[int]*stopRegistration{},
 	}
 	r.blockReasons, r.cutLinks, r.homeChecks = newBlockReasons(), newCutLinks(env.Clock, links, engine), newHomeChecks(r)
+	r.awaitedPressures, r.spaceTimer = map[*link.Peer]host.DiskPressure{}, env.Clock.NewTimer(r.checkAwaitedSpace)
 	r.passTimer = env.Clock.NewTimer(func() {
 		if r.hasUnsurveyedReplica() {
 			r.sweep.RequestPass(0)
@@ -185,6 +189,7 @@ func (r *Recovery) retryRecoveries() {
 // StartPass implements catalog.SweepHandler.
 func (r *Recovery) StartPass() {
 	r.findings.passNumber++
+	clear(r.awaitedPressures)
 	r.current, r.next, r.isRetryDue = r.next, newComparisons(), false
 	if r.engine.Statistics().RecoveringReplicas > 0 {
 		r.surveyHomeShards()

@@ -167,7 +167,12 @@ func (s *sender) awaitCapacity(throttled raft.ThrottledAppend) {
 		}
 	}
 	if s.isHeldForDisk(recipient, throttled.SizeBytes) {
-		r.engine.env.Clock.Schedule(heldAppendInterval, resume)
+		r.engine.env.Clock.Schedule(heldAppendInterval, func() {
+			// The attempt reads the log, but no request waits for it, so it must not keep the replica loaded.
+			busyUntil := r.busyUntil
+			resume()
+			r.busyUntil = busyUntil
+		})
 	} else {
 		s.chooseQueue(recipient).AwaitCapacity(throttled.SizeBytes, resume)
 	}

@@ -279,3 +279,41 @@ func TestFullNodeKeepsAnOwnerThatWorksForARequest(t *testing.T) {
 	c.RunFor(time.Second)
 	require.False(t, replica.IsOwner())
 }
+
+func TestFollowerOfAClosedDocumentCatchesUpSoonAfterItsDiskHasSpace(t *testing.T) {
+	t.Parallel()
+	c := startSites(&cluster{t: t}, 3, farRTT)
+	c.appendEdits(0, 1, "a")
+	c.RunFor(2 * time.Second)
+	owner, follower, key := c.findLastOwner(), c.findSiteHolder(2), location.DocumentKey(documentID)
+	setSitePressure := func(pressure host.DiskPressure) {
+		for _, node := range c.Nodes() {
+			if node.Self.Site == follower.Self.Site {
+				testbed.SetDiskPressure(node, pressure)
+			}
+		}
+	}
+	isBehind := func() bool {
+		getLastIndex := func(node *world.Node) uint64 {
+			engine := getFabric(node).Engine()
+			last, _ := engine.InspectLog(key, engine.Catalog().FindState(key))
+			return last.Index
+		}
+		return getLastIndex(follower) < getLastIndex(owner)
+	}
+	// The durations end at different phases of the comparison's backoff.
+	for index, fullDuration := range []time.Duration{70 * time.Second, 80 * time.Second, 90 * time.Second} {
+		clientSeq := uint64(2 + 2*index)
+		c.appendEdits(0, clientSeq, "b")
+		setSitePressure(host.PressureExhausted)
+		c.RunFor(2 * time.Second)
+		c.appendEdits(0, clientSeq+1, "c")
+		owner.Environment().Admission.SetMemory(1<<30, 3<<28)
+		c.RunFor(fullDuration)
+		require.True(t, getFabric(owner).Engine().Find(key) == nil, "the held append keeps the owner loaded")
+		require.True(t, isBehind())
+		setSitePressure(host.PressureNone)
+		require.True(t, c.RunUntil(5*time.Second, func() bool { return !isBehind() }), "the disk was full for %v", fullDuration)
+		owner.Environment().Admission.SetMemory(1<<30, 0)
+	}
+}
