@@ -21,6 +21,8 @@ type timeline struct {
 	bases []*wire.ObjectName
 	// The history is known to have reached endIndex and endSeq, whether or not its segments do.
 	endIndex, endSeq uint64
+	// ancestors is set by addAncestors.
+	ancestors []*wire.Ancestor
 	// tombstone is nil unless one names the history's last change.
 	tombstone *wire.ObjectName
 }
@@ -65,7 +67,7 @@ func (t *timeline) isEmpty() bool {
 }
 
 func (t *timeline) selectObjects(l *Listing, ancestors []*wire.Ancestor) {
-	t.archivedLog = l.openLog(t.historyID, ancestors)
+	t.archivedLog, t.ancestors = l.openLog(t.historyID, ancestors), ancestors
 	for _, segment := range t.chain {
 		t.timeMs = max(t.timeMs, segment.TimeMs)
 	}
@@ -85,6 +87,14 @@ func (t *timeline) addAncestors() error {
 		t.selectObjects(t.listing, t.contents[t.chain[0]].Ancestors)
 	}
 	return err
+}
+
+// hasExpiredAncestor reports whether the expiry has deleted a history that this one continues. The revival may have discarded
+// changes of that one, so the log proves no state before the first base.
+func (t *timeline) hasExpiredAncestor() bool {
+	return len(t.bases) > 0 && slices.ContainsFunc(t.ancestors, func(ancestor *wire.Ancestor) bool {
+		return !slices.ContainsFunc(t.listing.names, func(name *wire.ObjectName) bool { return name.HistoryId == ancestor.HistoryId })
+	})
 }
 
 // findBase returns the last base from at most timeMs, or nil.

@@ -1,6 +1,7 @@
 package fabric_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -308,6 +309,62 @@ func TestRestoreSkipsALaterDocumentWhoseEmptyUploadPrecedesAGap(t *testing.T) {
 		return name.LastSeq != 1
 	})))
 	require.Contains(t, strings.Join(c.restoreArchive(c.Objects, beforeMs, "undo/"), ""), "it did not exist at that time")
+}
+
+// expireDiscardedEdit revives a document with the edits "a" and "b". It returns a time at which that had a third one, whose history has expired.
+func expireDiscardedEdit(t *testing.T, survivorHasMark bool) (*cluster, int64) {
+	t.Parallel()
+	c := startSites(&cluster{t: t, archiveConfig: archive.Config{Interval: time.Hour, HistoryRetention: time.Second, DeletedRetention: longRetention}}, 2*sitesPerArea, farRTT)
+	c.appendEdits(0, 1, "a")
+	if survivorHasMark {
+		c.flushArchive()
+	}
+	c.appendEdits(0, 2, "b")
+	c.RunFor(time.Second)
+	holders := c.listHolders()
+	survivor := holders[(slices.Index(holders, c.findLastOwner())+1)%len(holders)]
+	lost := slices.DeleteFunc(holders, func(node *world.Node) bool { return node == survivor })
+	survivor.Crash()
+	c.appendEdits(0, 3, "discarded")
+	beforeMs := c.markTime()
+	c.flushArchive()
+	for _, node := range lost {
+		node.Crash()
+	}
+	survivor.Start()
+	c.reviveDocument(lost)
+	require.True(t, c.RunUntil(3*time.Minute, func() bool { return c.countObjects(".base") == 1 && c.countObjects(".segment") == 1 }))
+	return c, beforeMs
+}
+
+func TestRestoreOfATimeInAnExpiredHistoryFailsAfterARevival(t *testing.T) {
+	c, beforeMs := expireDiscardedEdit(t, true)
+	next := startCluster(t)
+	require.Contains(t, strings.Join(next.restoreArchive(c.Objects, beforeMs, ""), ""), "the archive lacks its state at that time")
+	require.Empty(t, next.restoreArchive(c.Objects, c.markTime(), ""))
+	require.Equal(t, []string{"a", "b"}, next.readEdits(0, 0))
+}
+
+func TestUndoThroughANodeThatRefusesHistoryReadsOmitsNoEdit(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	undo := func(addedPrefix string) []string {
+		target := c.newCommandTarget()
+		callNode := target.Call
+		target.Call = func(ctx context.Context, call *wire.MaintenanceCall) (*wire.MaintenanceResult, error) {
+			if call.GetRequest().GetHistoryRead() != nil {
+				return &wire.MaintenanceResult{Response: wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "unknown operation")}, nil
+			}
+			return callNode(ctx, call)
+		}
+		options := backup.RestoreOptions{DocumentIDs: []string{documentID}, AddedPrefix: addedPrefix}
+		require.NoError(t, target.RestoreArchive(t.Context(), backup.ArchiveSource{Store: c.Objects, TimeMs: c.markTime()}, options, &backup.ArchiveOutcome{}))
+		return target.ListFailures()
+	}
+	c.appendEdits(0, 1, "a")
+	c.flushArchive()
+	require.Empty(t, undo("first/"))
+	c.appendEdits(0, 2, "b")
+	require.Contains(t, strings.Join(undo("second/"), ""), "it has reached seq 2")
 }
 
 func TestExpiryKeepsTheBaseThatARevivedHistoryNeeds(t *testing.T) {

@@ -10,9 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/archive/history"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/operations/backup"
 )
 
 // checkRestorable returns the failure of a restore at timeMs, or nil.
@@ -80,6 +82,29 @@ func TestUndoRestoresADocumentThatWasEmptyAtThatTime(t *testing.T) {
 	beforeMs := c.markTime()
 	c.appendEdits(0, 1, "a")
 	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
+}
+
+func TestRepeatedRestoreUnderItsOwnPrefixRestoresNoCopy(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	require.Nil(t, c.Submit(c.Nodes()[0], "team/notes", newAppendRequest(newAppend(1, "a"))).Error)
+	options := backup.RestoreOptions{Prefixes: []string{"team/"}, AddedPrefix: "team/restored/"}
+	for range 2 {
+		require.NoError(t, c.newCommandTarget().RestoreArchive(t.Context(), backup.ArchiveSource{Store: c.Objects, TimeMs: history.Latest}, options, &backup.ArchiveOutcome{}))
+	}
+	var err error
+	if c.Submit(c.Nodes()[0], "team/restored/team/restored/team/notes", &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}}).Error == nil {
+		err = errors.New("the second restore has copied the result of the first")
+	}
+	knownbug.ExpectFailure(t, err)
+}
+
+func TestRestoreOfAnExpiredHistoryFailsIfItsSurvivorHadNoMark(t *testing.T) {
+	c, beforeMs := expireDiscardedEdit(t, false)
+	var err error
+	if next := startCluster(t); len(next.restoreArchive(c.Objects, beforeMs, "")) == 0 {
+		err = fmt.Errorf("the restore has succeeded with the edits %q, expected three or a failure", next.readEdits(0, 0))
+	}
+	knownbug.ExpectFailure(t, err)
 }
 
 // checkEditTime returns an error if the edit seq has a later time than the clock of reference.

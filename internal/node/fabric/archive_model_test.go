@@ -320,7 +320,7 @@ func (m *archiveModel) checkVersion(store *world.ObjectStore, head *wire.History
 func (m *archiveModel) checkRestore(store *world.ObjectStore, state modelState, isDamaged bool) {
 	actual, failure := m.restoreContents(store, state.timeMs)
 	if failure == "" {
-		// Once the archive no longer has an edit that a revival has discarded, nothing tells of it.
+		// TestRestoreOfAnExpiredHistoryFailsIfItsSurvivorHadNoMark shows this known bug.
 		expected := state.listContents()
 		isRevivedState := state.isDiscarded && !m.isRetained(state.timeMs) && slices.Equal(expected[:len(expected)-1], actual)
 		require.True(m.t, slices.Equal(expected, actual) || isRevivedState, "expected %.8q, actual %.8q", state.listContents(), actual)

@@ -110,7 +110,7 @@ func (r documentTask) addHead(ctx context.Context, documentID string, own *histo
 	}
 	head := r.liveTombstone
 	if head == nil {
-		response, err := r.readHistory(ctx, documentID, &wire.HistoryRead{AtSeq: new(uint64(0))})
+		found, err := r.readHead(ctx, documentID)
 		switch _, isFatal := errors.AsType[callError](err); {
 		case isFatal, client.GetErrorCode(err) == protocol.CodeOverloaded:
 			return nil, err
@@ -125,7 +125,6 @@ func (r documentTask) addHead(ctx context.Context, documentID string, own *histo
 			r.outcome.OwnerlessCount.Add(1)
 			return own, nil
 		}
-		found := response.HistoryHead
 		head = &wire.ObjectName{Generation: found.GetGeneration(), HistoryId: found.GetHistoryId(), LastIndex: found.GetChangedIndex(), LastSeq: found.GetSeq()}
 	}
 	if own.SetHead(head); own.HasHead() || own.HasLaterChange(r.TimeMs) || own.IsDeleted(r.TimeMs) {
@@ -141,6 +140,17 @@ func (r documentTask) addHead(ctx context.Context, documentID string, own *histo
 	own, err := history.ListDocument(r.Store, r.ownID, documentID)
 	own.SetHead(head)
 	return own, err
+}
+
+// readHead falls back to a plain read, which has only the history and the seq, because a node of release 0.4.0 refuses to relay a HistoryRead.
+func (r documentTask) readHead(ctx context.Context, documentID string) (*wire.HistoryHead, error) {
+	response, err := r.readHistory(ctx, documentID, &wire.HistoryRead{AtSeq: new(uint64(0))})
+	if client.GetErrorCode(err) != protocol.CodeInvalidRequest {
+		return response.GetHistoryHead(), err
+	}
+	response, err = r.submitRequest(ctx, "", location.DocumentKey(documentID), &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{Limit: new(uint32(0))}}})
+	page := response.GetPage()
+	return &wire.HistoryHead{Generation: page.GetGeneration(), HistoryId: page.GetHistoryId(), Seq: page.GetSeq()}, err
 }
 
 // readHistory gets only the owner's answer.
