@@ -43,7 +43,10 @@ A home shard of three voters, as with three or four failure domains, waits for a
 
 The second would also need the guard of rule 15 for four voters, and a new placement of every home shard.
 
+A later independent test removed a lost node of seven, and stopped all others during the repair. With one of them absent, 32 of 44 documents without a replica on either node got `recovery_blocked`, and none if the stop came 20 s later. 0.4.0 has this too.
+A stop ends moves, but starts no repair, so home shards keep their lost voter. Rule 13 counts that voter and the absent one as two that do not confirm the stop. No fix was tried, because omitting lost voters changes a rule of recovery.
+
 ## Test
 
 `TestStopOfAllNodesEndsTheMoveOfAHomeShard`, `TestStopOfAllNodesEndsTheMoveOfADocument`, `TestStopOfAllNodesAbandonsAMoveThatWaitsForTheHomeShard` and
-`TestStoppingVoterWaitsForTheEndOfAMoveOnlyIfAllVotersAreStopping`. `TestDocumentServesAfterAStopOfFourFailureDomainsWithoutOneNode` is expected to fail.
+`TestStoppingVoterWaitsForTheEndOfAMoveOnlyIfAllVotersAreStopping`. `TestDocumentServesAfterAStopOfFourFailureDomainsWithoutOneNode` and `TestDocumentServesWithoutOneNodeAfterAStopThatFollowsARemoval` are expected to fail.

@@ -17,19 +17,20 @@ import (
 // stopAllNodes halts the nodes at the same time, or one after the other, and then ends their processes.
 func (s *script) stopAllNodes(isSequential bool) {
 	haltedCount := 0
-	for _, node := range s.Nodes() {
+	running := slices.DeleteFunc(slices.Clone(s.Nodes()), func(node *world.Node) bool { return !node.IsRunning() })
+	for _, node := range running {
 		node.Do(getFabric(node).HandOver)
 	}
 	s.runFor(time.Second)
-	for index, node := range s.Nodes() {
+	for index, node := range running {
 		node.Do(func() { getFabric(node).Halt(func() { haltedCount++ }) })
 		if isSequential {
 			s.runUntil(func() bool { return haltedCount > index })
 			node.Crash()
 		}
 	}
-	s.runUntil(func() bool { return haltedCount == len(s.Nodes()) })
-	for _, node := range s.Nodes() {
+	s.runUntil(func() bool { return haltedCount == len(running) })
+	for _, node := range running {
 		node.Crash()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/harness/knownbug"
+	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/placement/repair"
 )
 
@@ -97,5 +98,28 @@ func TestDocumentServesAfterAStopOfFourFailureDomainsWithoutOneNode(t *testing.T
 	if !isAcknowledged() {
 		symptom = errors.New("the document is unavailable, although it has no replica on the absent node")
 	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+func TestDocumentServesWithoutOneNodeAfterAStopThatFollowsARemoval(t *testing.T) {
+	s := newScript(t)
+	s.dropStep(stepReserve, anySite, anySite) // The stop comes before the repair of the home shard.
+	voters := slices.DeleteFunc(s.listShardVoters(), func(node *world.Node) bool { return slices.Contains(s.getNodes("ABC"), node) })
+	lost, absent, operator := voters[0], voters[1], s.getNode("A")
+	lost.CutPower()
+	s.runFor(3 * time.Second)
+	s.monitor.NoteDeclaredLost(lost, operator)
+	operator.Do(func() { getFabric(operator).Membership().DeclareLost(lost.Self.Site, lost.Self.Name, nil) })
+	s.runFor(time.Second)
+	s.stopAllNodes(false)
+	s.startAllExcept(lost, absent)
+	isAcknowledged := s.startWrite("A")
+	s.runFor(15 * time.Second)
+	var symptom error
+	if !isAcknowledged() {
+		symptom = errors.New("the document is unavailable, although it has no replica on the absent or the removed node")
+	}
+	absent.Start()
+	s.writeAt("A")
 	knownbug.ExpectFailure(t, symptom)
 }
