@@ -50,4 +50,6 @@ Six clients at a time wrote eight snapshots of 120 MiB, half of them through the
 | The same without huge pages, which we had suspected | 564, 517 |
 | And the collector's least headroom counts only the memory that it scans, plus 24 MiB | 473, 473, 471 |
 
+An independent test repeated the workload after the later changes, and the owner's peak was 469 MiB.
+
 With 380 MiB live, mostly in buffers, the headroom of 25% had raised the runtime's limit above the budget.
