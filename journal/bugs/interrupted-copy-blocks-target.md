@@ -10,3 +10,8 @@
 in a new history. See [the decision](../decisions/copy-reservations.md). It needs cluster version 6, so a copy that was interrupted before the finalization still needs a repetition with equal content.
 
 **Tests.** `TestRepeatedCopySucceedsAfterASnapshotOfItsSource`, `TestAbandonedCopyIsReplacedByAnother`, `TestAbandonedCopyDoesNotBlockAWriter`, `TestCopyFillsAnEmptyDocumentThatWasRestored`.
+
+## Still open
+
+A copy that 0.4.0, or this release before the finalization, has left unfinished records no source. It passes for an operator's restore, so no write discards it, even after `upgrade finalize`.
+No fix was attempted. `TestCopyThatWasAbandonedBeforeTheFinalizationDoesNotBlockAWriter` is expected to fail.

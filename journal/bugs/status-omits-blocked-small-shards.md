@@ -11,3 +11,7 @@
 **Cost.** As in 0.4.0, a shard of three voters that serves beside a failed voter is counted while another voter's node has any recovering replica.
 
 **Test.** `TestStatusCountsEveryBlockedHomeShardOfThreeVoters`.
+
+## Still open
+
+That cost is a wrong count: a node tells its peers only whether any of its replicas is recovering. No fix was attempted. `TestStatusCountsNoServingHomeShardOfThreeVoters` is expected to fail.

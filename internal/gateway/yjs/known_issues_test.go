@@ -9,6 +9,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -79,6 +80,24 @@ func TestStateWithAGapStoresNoHalfOfAChange(t *testing.T) {
 	var symptom error
 	if !bytes.Contains(f.mergeStored(), []byte("old")) {
 		symptom = errors.New("the old text is deleted, and the new one stays pending")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+// journal/bugs/offline-deleted-text-is-relayed.md
+func TestOfflineUpdateGivesALaterClientNoDeletedText(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	reader, author := f.connectClient(), f.connectClient()
+	// A Y.UndoManager keeps the deleted content in the author's state.
+	author.sendMessage(yjs.MessageSyncStep2, yjstest.JoinReplacement(encodeInsertion(1, 0, "secret, final"), yjstest.EncodeDeletion(1, 0, len("secret"))))
+	var received []byte
+	for !bytes.Contains(received, []byte("final")) {
+		_, payload := reader.readMessage()
+		received = append(received, payload...)
+	}
+	var symptom error
+	if bytes.Contains(received, []byte("secret")) {
+		symptom = errors.New("the reader gets text that was deleted before it connected")
 	}
 	knownbug.ExpectFailure(t, symptom)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/directory"
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
@@ -21,6 +22,7 @@ import (
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/operations"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -396,5 +398,25 @@ func TestCopyAfterARefusedOneHasThePresentSubdocuments(t *testing.T) {
 	if seq := c.readDocument(documentID + "/page").Page.Seq; seq != 2 {
 		symptom = fmt.Errorf("the copied subdocument has seq %d, and its source has seq 2", seq)
 	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
+// journal/bugs/interrupted-copy-blocks-target.md
+func TestCopyThatWasAbandonedBeforeTheFinalizationDoesNotBlockAWriter(t *testing.T) {
+	t.Parallel()
+	c := startSites(&cluster{t: t, startsUnfinalized: true}, 2*sitesPerArea, farRTT)
+	for _, node := range c.Nodes() {
+		node.Environment().ClusterVersion.Raise(version.Cluster5) // That of 0.4.0.
+	}
+	first := c.interruptLargeCopy()
+	require.NoError(t, runOperation(c, (*operations.Manager).FinalizeUpgrade))
+	c.RunFor(time.Minute)
+	require.Equal(t, version.MaxCluster, c.Nodes()[0].Environment().ClusterVersion.GetCluster())
+	var symptom error
+	if failure := c.submitAppend(0, newAppend(1, "new")).Error; failure != nil {
+		require.Contains(t, failure.Message, "being restored")
+		symptom = fmt.Errorf("the append is refused a minute after the copy's last part: %s", failure.Message)
+	}
+	first.finish()
 	knownbug.ExpectFailure(t, symptom)
 }

@@ -260,3 +260,29 @@ test("an updateYDoc whose upload times out invites no repetition", async () => {
   }
   expect(await outcome).toMatchObject({ code: "outcome_unknown", retryable: false });
 });
+
+// journal/bugs/restore-version-uses-device-clock.md
+describe("a device with a slow clock restores at a node that does not send its time", () => {
+  let storedText: string;
+  beforeEach(async () => {
+    await replaceContent();
+    const { provider, client } = await openSyncedEditor();
+    client.setSites([]);
+    await createAdminClient().updateYDoc(getDocumentId(), (doc) =>
+      doc.getText().insert(0, "import"),
+    );
+    await readStoredText();
+    // A node of release 0.4.0 omits Response.timeMs.
+    vi.spyOn(client, "fetchNodeTimeMs").mockResolvedValue(undefined);
+    const getTimeMs = Date.now;
+    const slowClock = vi.spyOn(Date, "now").mockImplementation(() => getTimeMs() - 60_000);
+    onTestFinished(() => slowClock.mockRestore());
+    const restored = provider.restoreVersion(1);
+    client.setSites(selectSite(getCluster()));
+    await restored;
+    storedText = await readStoredText();
+    expect(storedText).toContain("plan");
+  });
+
+  test.fails("an edit from before the call is reverted", () => expect(storedText).toBe("plan"));
+});
