@@ -23,3 +23,8 @@ A merge that compacts itself while it loads briefly holds an encoding beyond its
 ## Test
 
 `TestCheckForDeletedContentNeedsNoMemoryForAnEncoding` in `internal/gateway/yjs/compaction`.
+
+## Still open
+
+The read is no longer refused, but it is slow. Its script gives each attempt 15 s, and 60 s in all. It passed twice after about 20 s, passed once after 62 s, and failed twice with four timeouts,
+the last three on a machine with other load. Where the time goes has not been measured.

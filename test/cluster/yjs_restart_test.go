@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -130,8 +131,7 @@ func checkUpdateWithFaults(t *testing.T, text string, afterDial func(*testing.T,
 	cluster := launchertest.Start(t, launcher.Config{})
 	owner, stopping := cluster.Nodes()[0], cluster.Nodes()[3]
 	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 0, "old")), nil)
-	endPartition := emulateFault(emulation.Fault{Isolate: true})(t, cluster, stopping)
-	socket := dialNotes(t, stopping)
+	socket, endPartition := dialIsolatedNode(t, cluster, stopping)
 	afterDial(t, cluster, stopping)
 	writeBeforeSync(t, socket, yjs.StateVector{1: 3}, yjstest.EncodeInsertion(1, 3, text))
 	stop(t, cluster, stopping, func() { _ = socket.Close(websocket.StatusNormalClosure, "") }) // The node may close first.
@@ -166,6 +166,25 @@ func sendBeforeSync(t *testing.T, node *launcher.Node, vector yjs.StateVector, u
 	socket := dialNotes(t, node)
 	writeBeforeSync(t, socket, vector, update)
 	return socket
+}
+
+// dialIsolatedNode connects after the start of a partition, and before node has noticed that. If node notices it first,
+// it refuses the handshake, and the partition starts again.
+func dialIsolatedNode(t *testing.T, cluster *launcher.Cluster, node *launcher.Node) (socket *websocket.Conn, endPartition func() error) {
+	for attemptCount := 1; ; attemptCount++ {
+		endPartition = emulateFault(emulation.Fault{Isolate: true})(t, cluster, node)
+		socket, response, err := websocket.Dial(t.Context(), node.ClientURL+"/yjs/notes", nil)
+		if response == nil || response.StatusCode != http.StatusServiceUnavailable || attemptCount == 5 {
+			require.NoError(t, err)
+			return socket, endPartition
+		}
+		refusal, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Contains(t, string(refusal), "site_isolated")
+		t.Logf("attempt %d: the node had noticed its partition", attemptCount)
+		require.NoError(t, endPartition())
+		require.NoError(t, node.WaitReady(t.Context()))
+	}
 }
 
 func dialNotes(t *testing.T, node *launcher.Node) *websocket.Conn {
