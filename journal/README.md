@@ -315,6 +315,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An HTTP request in a callback of the Go library never left a silent node](bugs/go-request-in-callback.md)
 - [Idle sockets held every handshake slot of the peer port](bugs/handshake-slots.md)
 - [Status called a node without any token key healthy](bugs/healthy-without-token-keys.md)
+- [A full disk kept owners loaded, and its replicas caught up late](bugs/held-append-keeps-owner-loaded.md)
 - [A stopping node discarded the updates of a y-websocket client that has left](bugs/held-yjs-update-discarded-at-stop.md)
 - [A held y-websocket change was discarded while an earlier one was being retried](bugs/held-yjs-update-discarded-behind-retried-one.md)
 - [A node without memory discarded the updates of a y-websocket client that has left](bugs/held-yjs-update-discarded-without-memory.md)
@@ -377,6 +378,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [With five replicas and four failure domains, an empty disk was not refilled](bugs/no-repair-without-fifth-domain.md)
 - [One node without token keys turned authorization off](bugs/node-without-token-keys.md)
 - [A nested subdocument's draft was lost when its parent was moved during its own transaction](bugs/observer-move-drops-nested-draft.md)
+- [A Yjs client's offline paste reaches later clients (open)](bugs/offline-deleted-text-is-relayed.md)
 - [An edit from a page that never connected was reported as expired](bugs/offline-edit-reported-expired.md)
 - [Text that was pasted and deleted offline reached a later reader](bugs/offline-paste-is-sent.md)
 - [After an offline reload, typing went into an old state of the draft and was deleted](bugs/offline-reload-shows-old-draft.md)
@@ -403,8 +405,10 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Presence above 16 MiB was dropped without a refusal](bugs/presence-overflow.md)
 - [An older binary's backup dropped labels](bugs/previous-binary-backup-drops-residency.md)
 - [In a full document, the provider's deletion overtook a waiting paste](bugs/provider-deletion-overtakes.md)
+- [`provision` dropped shared `seeds`, and the shared default of a column](bugs/provision-drops-shared-default-of-column.md)
 - [`provision` dropped the shared keys](bugs/provision-drops-shared-keys.md)
 - [`provision` needed the bucket's credentials](bugs/provision-needs-bucket-credentials.md)
+- [`provision` refused an intermediate authority](bugs/provision-refuses-intermediate-authority.md)
 - [`provision` trusted a retired authority again](bugs/provision-trusts-retired-authority.md)
 - [Queued reads never finished if their documents got new snapshots](bugs/queued-read-of-replaced-snapshot.md)
 - [Queued native requests ran after their token had expired](bugs/queued-request-outlives-token.md)
@@ -447,17 +451,22 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Waiting requests stop the edits of their connection](bugs/requests-stop-connection.md)
 - [A reset between nodes made a move's refusal terminal](bugs/reset-refuses-move.md)
 - [A restarted idle node kept the space of deleted ranges](bugs/restart-forgets-garbage.md)
+- [A test of queued updates raced with the detection of its partition](bugs/restart-test-races-with-isolation.md)
 - [A deferral or a transfer restarted the deadline of a read](bugs/restarted-deadline.md)
 - [An import that a late chunk had restarted could lack edits](bugs/restarted-import-has-a-gap.md)
 - [A newer document whose nodes restart before a second revival loses its ID](bugs/restarted-newer-document-loses-id.md)
 - [A restarted node kept the content of a deleted ID](bugs/restarted-node-keeps-deleted-id.md)
+- [A restore of an expired time gave the revived history's state](bugs/restore-after-expiry-of-revived-history.md)
 - [A restore call with wrong numbers stopped owners](bugs/restore-call-panics-replicas.md)
 - [A site that stopped during a restore failed all its remaining documents](bugs/restore-fails-at-stopped-site.md)
 - [A restore failed on a throttled or slow bucket](bugs/restore-fails-on-a-congested-bucket.md)
 - [A restore into an empty document kept its history](bugs/restore-into-empty-document.md)
 - [A restore kept using a node that was isolated or paused](bugs/restore-keeps-isolated-entry-node.md)
+- [A repeated restore from the archive copies its own copies](bugs/restore-selects-its-own-copies.md)
 - [A repeated restore reported a changed document as verified](bugs/restore-verifies-other-content.md)
+- [restoreVersion doubled content beside the gap of a cache](bugs/restore-version-beside-cache-gap.md)
 - [restoreVersion deleted later text, doubled the document, or did nothing](bugs/restore-version-is-not-tied-to-its-call.md)
+- [restoreVersion follows the device's clock at nodes of 0.4.0 (open)](bugs/restore-version-uses-device-clock.md)
 - [restoreVersion did not finish while its caller typed, or after a refused change](bugs/restore-version-waits-for-later-changes.md)
 - [A restore never ended if its node owned a large document of the file](bugs/restore-waits-for-own-memory.md)
 - [A checkpoint that was resumed twice acknowledged edits that were never stored](bugs/resumed-checkpoint.md)
@@ -517,10 +526,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A stale replica suspended an intact document, and an older tombstone then hid it](bugs/stale-replica-suspends-intact-document.md)
 - [A stalled upload blocked the next restore](bugs/stalled-restore-upload.md)
 - [State vectors were outside the memory budget](bugs/state-vectors-exceed-budget.md)
+- [Status advises `bivane restore` for an abandoned copy (open)](bugs/status-advises-restore-for-a-copy.md)
 - [Status omitted a document whose replicas had all vanished in rollbacks](bugs/status-after-rollbacks.md)
 - [Status counted finished restores as unfinished](bugs/status-counts-finished-restore.md)
 - [Status counted serving home shards as unavailable](bugs/status-counts-serving-shards.md)
 - [Status omitted lost documents whose move a revived home shard had missed](bugs/status-misses-moved-lost-document.md)
+- [Status omitted blocked home shards of three voters](bugs/status-omits-blocked-small-shards.md)
 - [Status omits a document that is lost just after its move](bugs/status-omits-document-lost-after-move.md)
 - [Status omits half-restored documents](bugs/status-omits-half-restored-documents.md)
 - [Status omitted revived documents that served nobody](bugs/status-omits-revived-documents.md)
@@ -565,6 +576,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An undo from a former bucket fails for documents that have changed since](bugs/undo-from-former-bucket.md)
 - [An undo omits a document that was empty at its time](bugs/undo-omits-empty-document.md)
 - [An undo read a drill's documents, and a restored cluster could not undo a deletion](bugs/undo-reads-another-cluster.md)
+- [An undo through a node of 0.4.0 took every document for ownerless](bugs/undo-through-previous-release.md)
 - [A change that Yjs cannot encode ended the process](bugs/unencodable-yjs-change.md)
 - [A deleted document's update stays in an unlinked file](bugs/unlinked-file-keeps-deleted-update.md)
 - [On a nearly full disk, a few small deleted documents kept their edits](bugs/unpatchable-block.md)
