@@ -10,6 +10,8 @@ One 32-core machine carries about a twentieth of the workday with its clients, a
 3. **The bad day at an eleventh,** before its full size: what does a continent's return break at the true density of connections and replicas? That needs about 60 busy cores, on hosts that stay under half their CPU.
 4. **Is the hosts' steal the cost of waking an idle virtual processor?** The same hosts showed almost none under a constant load. A few hosts can tell, with and without polling in the idle loop.
 5. **Both days again, on the release candidate,** and on the 96 of 120 hosts with the least steal in a short trial: did the fixes hold, and what remains without the worst hosts?
+6. **The busiest region beyond its known load,** for 0.4.1: what breaks when a node with 800,000 replicas is wiped under the peak, and at two and four times the edit rate? One machine cannot hold its 2.5 million documents beside 94,000 connections. Each run needs 14 to 20 hosts.
+7. **Both days on 0.4.1,** with the layout of question 5: was it the tenant limiter that broke P5, and where does the time go once writes rank above repairs?
 
 ## Where the time goes
 
