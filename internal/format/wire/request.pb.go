@@ -352,6 +352,8 @@ type Request struct {
 	// The part of the request's timeout that has passed since its gateway received it. The receiver drops
 	// the request when the remaining part has passed too.
 	ElapsedMs uint32 `protobuf:"varint,29,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The part of the initial elapsed_ms in the queue of the tenant's share, for the log of slow requests. No node sends it.
+	ShareWaitMs uint32 `protobuf:"varint,861,opt,name=share_wait_ms,json=shareWaitMs,proto3" json:"share_wait_ms,omitempty"`
 	// The client has set fence_count and repeats the request itself, so the gateway must not change the count.
 	IsFencedByClient bool `protobuf:"varint,32,opt,name=is_fenced_by_client,json=isFencedByClient,proto3" json:"is_fenced_by_client,omitempty"`
 	// If not 0, the request has also been sent in an EarlyRead, and the owner serves only one copy.
@@ -508,6 +510,13 @@ func (x *Request) GetHasAbandonedAttempt() bool {
 func (x *Request) GetElapsedMs() uint32 {
 	if x != nil {
 		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *Request) GetShareWaitMs() uint32 {
+	if x != nil {
+		return x.ShareWaitMs
 	}
 	return 0
 }
@@ -1073,6 +1082,8 @@ type Append struct {
 	IsAnonymous bool `protobuf:"varint,23,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
 	// For an append in a session: the initial Request.elapsed_ms.
 	ElapsedMs uint32 `protobuf:"varint,24,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// For an append in a session: Request.share_wait_ms.
+	ShareWaitMs uint32 `protobuf:"varint,861,opt,name=share_wait_ms,json=shareWaitMs,proto3" json:"share_wait_ms,omitempty"`
 	// Set if the only edit is what an application's snapshot adds to a Yjs document.
 	SnapshotGuard *SnapshotGuard `protobuf:"bytes,30,opt,name=snapshot_guard,json=snapshotGuard,proto3" json:"snapshot_guard,omitempty"`
 	// If set, the only edit is a Yjs update with client_seq 1. If it lacks a dependency, the owner parks it
@@ -1224,6 +1235,13 @@ func (x *Append) GetIsAnonymous() bool {
 func (x *Append) GetElapsedMs() uint32 {
 	if x != nil {
 		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *Append) GetShareWaitMs() uint32 {
+	if x != nil {
+		return x.ShareWaitMs
 	}
 	return 0
 }
@@ -5256,7 +5274,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xce\x0e\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xf3\x0e\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -5277,7 +5295,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"fenceCount\x122\n" +
 	"\x15has_abandoned_attempt\x18\x13 \x01(\bR\x13hasAbandonedAttempt\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x1d \x01(\rR\telapsedMs\x12-\n" +
+	"elapsed_ms\x18\x1d \x01(\rR\telapsedMs\x12#\n" +
+	"\rshare_wait_ms\x18\xdd\x06 \x01(\rR\vshareWaitMs\x12-\n" +
 	"\x13is_fenced_by_client\x18  \x01(\bR\x10isFencedByClient\x12\x19\n" +
 	"\bearly_id\x18- \x01(\x06R\aearlyId\x12\x1d\n" +
 	"\n" +
@@ -5322,7 +5341,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0eorigin_boot_id\x18\x02 \x01(\x06R\foriginBootId\x121\n" +
 	"\arequest\x18\x03 \x01(\v2\x17.bivane.wire.v1.RequestR\arequest\x12 \n" +
 	"\fis_for_owner\x18\x04 \x01(\bR\n" +
-	"isForOwner\"\xbb\x06\n" +
+	"isForOwner\"\xe0\x06\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -5340,7 +5359,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\rrefuses_alias\x18\x19 \x01(\bR\frefusesAlias\x12!\n" +
 	"\fis_anonymous\x18\x17 \x01(\bR\visAnonymous\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x18 \x01(\rR\telapsedMs\x12D\n" +
+	"elapsed_ms\x18\x18 \x01(\rR\telapsedMs\x12#\n" +
+	"\rshare_wait_ms\x18\xdd\x06 \x01(\rR\vshareWaitMs\x12D\n" +
 	"\x0esnapshot_guard\x18\x1e \x01(\v2\x1d.bivane.wire.v1.SnapshotGuardR\rsnapshotGuard\x121\n" +
 	"\aparking\x18( \x01(\v2\x17.bivane.wire.v1.ParkingR\aparking\x12\x1e\n" +
 	"\n" +

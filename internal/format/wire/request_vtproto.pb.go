@@ -38,6 +38,7 @@ func (m *Request) CloneVT() *Request {
 	r.FenceCount = m.FenceCount
 	r.HasAbandonedAttempt = m.HasAbandonedAttempt
 	r.ElapsedMs = m.ElapsedMs
+	r.ShareWaitMs = m.ShareWaitMs
 	r.IsFencedByClient = m.IsFencedByClient
 	r.EarlyId = m.EarlyId
 	r.RequestId = m.RequestId
@@ -317,6 +318,7 @@ func (m *Append) CloneVT() *Append {
 	r.RefusesAlias = m.RefusesAlias
 	r.IsAnonymous = m.IsAnonymous
 	r.ElapsedMs = m.ElapsedMs
+	r.ShareWaitMs = m.ShareWaitMs
 	r.SnapshotGuard = m.SnapshotGuard.CloneVT()
 	r.Parking = m.Parking.CloneVT()
 	r.NeedsHead = m.NeedsHead
@@ -1593,6 +1595,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ShareWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareWaitMs))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Residency != nil {
 		size, err := m.Residency.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2349,6 +2358,13 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShareWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareWaitMs))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Attempt != nil {
 		size, err := m.Attempt.MarshalToSizedBufferVT(dAtA[:i])
@@ -6245,6 +6261,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Residency.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ShareWaitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShareWaitMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6622,6 +6641,9 @@ func (m *Append) SizeVT() (n int) {
 	if m.Attempt != nil {
 		l = m.Attempt.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ShareWaitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShareWaitMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9230,6 +9252,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Request_Revoke{Revoke: v}
 			}
 			iNdEx = postIndex
+		case 861:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareWaitMs", wireType)
+			}
+			m.ShareWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10135,6 +10176,25 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 861:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareWaitMs", wireType)
+			}
+			m.ShareWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

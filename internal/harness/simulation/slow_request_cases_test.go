@@ -117,3 +117,12 @@ func TestSlowRequestLogIsRateLimited(t *testing.T) {
 	s.runFor(time.Second)
 	require.Equal(t, "19", log.lines[2]["suppressed_count"])
 }
+
+func TestSlowRequestLogSeparatesTheShareWait(t *testing.T) {
+	s, log := newScriptWithSlowRequestLog(t)
+	request := wire.NewLocateRequest()
+	request.ElapsedMs, request.ShareWaitMs = 900, 700
+	testbed.ConnectTo(s.getNode("X")).Submit(s.id, request, func(*wire.Response) {})
+	s.runUntil(func() bool { return len(log.lines) > 0 })
+	require.Equal(t, []string{"700", "200"}, []string{log.lines[0]["share_queue_ms"], log.lines[0]["entry_queue_ms"]})
+}

@@ -46,7 +46,11 @@ func (s *Service) Submit(documentID string, request *wire.Request, done func(*wi
 		return true
 	}
 	s.Admission.Post(class, func() {
-		s.Admission.UseShare(admission.Tenant(request.Tenant), class, service.EstimateCost(request), func() { s.Admission.PaceStart(class, start) })
+		queuedAt := s.Now()
+		s.Admission.UseShare(admission.Tenant(request.Tenant), class, service.EstimateCost(request), func() {
+			request.ShareWaitMs = uint32((s.Now() - queuedAt).Milliseconds())
+			s.Admission.PaceStart(class, start)
+		})
 	})
 }
 

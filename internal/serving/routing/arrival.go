@@ -40,7 +40,9 @@ type arrival struct {
 	forwardCount uint32
 	// arrivedAt is when the request reached this node, and dequeuedAt when it left the queue of its class.
 	arrivedAt, dequeuedAt, forwardedAt time.Duration
-	service                            timing.Service
+	// shareWait is the last part of the time before dequeuedAt.
+	shareWait time.Duration
+	service   timing.Service
 	// forwardTarget is nil until this node has forwarded the request.
 	forwardTarget *link.Peer
 	hasWaited     bool
@@ -142,7 +144,7 @@ func (r *Router) HandleRequest(from *link.Peer, message *wire.Message) {
 func (a *arrival) leaveShareQueue() {
 	now := a.router.env.Clock.Now()
 	a.isThrottled = now-a.dequeuedAt >= throttleDelay || now-a.arrivedAt >= shardThrottleDelay && isShardLoad(a.message.Key, a.request)
-	a.dequeuedAt = now
+	a.shareWait, a.dequeuedAt = now-a.dequeuedAt, now
 	a.dispatchRequest()
 }
 

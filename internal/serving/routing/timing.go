@@ -33,20 +33,21 @@ func (a *arrival) addTiming(response *wire.Response) {
 	if !timing.IsNeeded(response, duration) {
 		return
 	}
-	stages := timing.Extend(response)
+	stages, queueWait := timing.Extend(response), a.dequeuedAt-a.arrivedAt-a.shareWait
+	stages.AddDuration(timing.ShareQueue, a.shareWait)
 	switch {
 	case a.request.FromGateway:
-		stages.AddDuration(timing.EntryQueue, a.dequeuedAt-a.arrivedAt)
+		stages.AddDuration(timing.EntryQueue, queueWait)
 		stages.AddRemainder(timing.Transfer, duration)
 	case a.service.HasStarted():
-		stages.AddDuration(timing.OwnerQueue, a.dequeuedAt-a.arrivedAt)
+		stages.AddDuration(timing.OwnerQueue, queueWait)
 		stages.AddService(env, a.service, a.dequeuedAt)
 	case a.forwardTarget != nil:
 		stages.PrependNode(a.forwardTarget.Node().Name)
-		stages.AddDuration(timing.Routing, a.forwardedAt-a.arrivedAt)
+		stages.AddDuration(timing.Routing, a.forwardedAt-a.arrivedAt-a.shareWait)
 		stages.AddRemainder(timing.Network, duration)
 	default:
-		stages.AddDuration(timing.OwnerQueue, a.dequeuedAt-a.arrivedAt)
+		stages.AddDuration(timing.OwnerQueue, queueWait)
 		stages.AddRemainder(timing.Election, duration)
 	}
 	stages.PrependNode(env.Self.Name)

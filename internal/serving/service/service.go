@@ -73,6 +73,8 @@ type OpenOptions struct {
 	HasEdits bool
 	// Elapsed is the time since the gateway received the open. It counts toward RequestTimeout.
 	Elapsed time.Duration
+	// ShareWait is the part of Elapsed in the queue of the tenant's share.
+	ShareWait time.Duration
 }
 
 // Session is one client's open document.

@@ -62,6 +62,7 @@ type queuedAppend struct {
 	done               func(*wire.Response)
 	phase              appendPhase
 	receivedAt, sentAt time.Duration
+	shareWait          time.Duration
 	// earlierFailure is the retryable error of an earlier append, which the client may not have seen when it sent this one.
 	earlierFailure *wire.Error
 }
@@ -69,14 +70,14 @@ type queuedAppend struct {
 func (a *queuedAppend) isWaiting() bool { return a.phase != appendInFlight }
 
 func (q *appendQueue) addAppend(edits *wire.Append, done func(*wire.Response)) {
-	elapsed := time.Duration(edits.ElapsedMs) * time.Millisecond
-	edits.ElapsedMs = 0
+	elapsed, shareWait := time.Duration(edits.ElapsedMs)*time.Millisecond, time.Duration(edits.ShareWaitMs)*time.Millisecond
+	edits.ElapsedMs, edits.ShareWaitMs = 0, 0
 	if edits.FirstClientSeq != q.nextClientSeq {
 		q.lastFailure = nil
 	}
 	q.nextClientSeq = getNextClientSeq(edits)
 	q.unfinished = append(q.unfinished, &queuedAppend{
-		edits: edits, done: done, receivedAt: q.manager.env.Clock.Now() - elapsed, earlierFailure: q.lastFailure,
+		edits: edits, done: done, receivedAt: q.manager.env.Clock.Now() - elapsed, shareWait: shareWait, earlierFailure: q.lastFailure,
 	})
 	if len(q.unfinished) == 1 && elapsed == 0 {
 		q.sendBatch(0)
@@ -127,7 +128,8 @@ func (q *appendQueue) checkExpiry(oldest *queuedAppend) {
 }
 
 func (q *appendQueue) logAppend(queued *queuedAppend, startedAt time.Duration, response *wire.Response) {
-	q.manager.slowLog.RecordResponse(timing.Request{Key: q.key, Operation: "append", ReceivedAt: queued.receivedAt, StartedAt: startedAt}, response)
+	logged := timing.Request{Key: q.key, Operation: "append", ReceivedAt: queued.receivedAt, StartedAt: startedAt, ShareWait: queued.shareWait}
+	q.manager.slowLog.RecordResponse(logged, response)
 }
 
 // sendBatch sends one request with the append at index and those that can join it, and returns their number.

@@ -8,6 +8,7 @@ package session
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/format/location"
@@ -102,6 +103,7 @@ func (m *Manager) Submit(documentID string, request *wire.Request, done func(*wi
 	}
 	key, now := location.DocumentKey(documentID), m.env.Clock.Now()
 	logged := timing.Request{Key: key, Operation: timing.GetOperationName(request), ReceivedAt: now - request.GetElapsed(), StartedAt: now}
+	logged.ShareWait, request.ShareWaitMs = time.Duration(request.ShareWaitMs)*time.Millisecond, 0
 	if request.GetListDocuments() != nil {
 		m.handler.SubmitQuery(request, func(response *wire.Response) {
 			m.slowLog.RecordResponse(logged, response)

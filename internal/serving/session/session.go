@@ -151,6 +151,7 @@ func (s *session) catchUp() {
 	}
 	request.SetElapsed(s.feed.manager.env.Clock.Now() - s.readStartedAt)
 	logged := timing.Request{Key: s.feed.key, Operation: "open", ReceivedAt: s.readStartedAt, StartedAt: s.feed.manager.env.Clock.Now()}
+	logged.ShareWait, s.options.ShareWait = s.options.ShareWait, 0
 	s.demand = s.feed.manager.cache.Read(s.feed.key, request, s.feed, cache.SmallPage, func(response *wire.Response) {
 		s.feed.manager.slowLog.RecordResponse(logged, response)
 		s.handleRead(response)

@@ -20,7 +20,7 @@ const (
 
 var stageKeys = [stageCount]string{
 	EntryQueue: "entry_queue_ms", Routing: "routing_ms", Network: "network_ms", OwnerQueue: "owner_queue_ms", Election: "election_ms",
-	Sync: "sync_ms", Replication: "replication_ms", Transfer: "transfer_ms", Unanswered: "unanswered_ms",
+	Sync: "sync_ms", Replication: "replication_ms", Transfer: "transfer_ms", Unanswered: "unanswered_ms", ShareQueue: "share_queue_ms",
 }
 
 // Log writes the slow requests of one gateway.
@@ -44,6 +44,8 @@ type Request struct {
 	Operation string
 	// ReceivedAt is when the request reached the socket, and StartedAt when it left the gateway's queues.
 	ReceivedAt, StartedAt time.Duration
+	// ShareWait is how long the request, or the session that it joined meanwhile, has waited for its tenant's share before StartedAt.
+	ShareWait time.Duration
 }
 
 // RecordResponse logs request, which response answers now, if it was slow.
@@ -61,7 +63,9 @@ func (l *Log) RecordResponse(request Request, response *wire.Response) {
 	// The sessions of one document may share a response.
 	stages := Extend(&wire.Response{Timing: response.Timing.CloneVT()})
 	stages.PrependNode(l.env.Self.Name)
-	stages.AddDuration(EntryQueue, request.StartedAt-request.ReceivedAt)
+	entryWait := request.StartedAt - request.ReceivedAt
+	stages.AddDuration(ShareQueue, min(request.ShareWait, entryWait))
+	stages.AddDuration(EntryQueue, entryWait-request.ShareWait)
 	stages.AddRemainder(Transfer, total)
 	attributes := []any{
 		"operation", request.Operation, "document", location.DocumentID(request.Key), "total_ms", total.Milliseconds(),

@@ -26,7 +26,7 @@ const (
 	Routing
 	// Network is the time of the last attempt on links, with their dials and send queues.
 	Network
-	// OwnerQueue is the wait for the owner's event loop and for the tenant's share of it.
+	// OwnerQueue is the wait for the owner's event loop.
 	OwnerQueue
 	// Election is the wait until the replica is loaded and is the owner.
 	Election
@@ -38,6 +38,8 @@ const (
 	Transfer
 	// Unanswered is the time of a last attempt that got no answer from the last node of the route.
 	Unanswered
+	// ShareQueue is the wait for the tenant's share, at the entry node and at each node that the last attempt has reached.
+	ShareQueue
 	stageCount
 )
 
