@@ -32,7 +32,7 @@ func (p *Plan) addClientTraits(document *Document, index int) {
 				member.TabCount = tabCounts[number]
 			}
 			if member.TabCount > 1 || p.Scenario.Topology.TokenLifetime.Duration > 0 {
-				member.Subject = fmt.Sprintf("user-%d-%d", handoffCount, number)
+				member.Subject = fmt.Sprintf("user-%d-%d-%d-%d", document.GroupIndex, index, handoffCount, number)
 			}
 			if group.SeedAt != scenario.Editors {
 				member.SeedSites = p.selections[group.SeedAt].drawDistinctSites(random, maxSeedCount)

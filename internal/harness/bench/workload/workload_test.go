@@ -144,3 +144,17 @@ func TestRangesLayoutDividesABusySiteOverSeveralGroups(t *testing.T) {
 	hosts := plan.AssignHosts(20, Ranges)[busySite]
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(hosts))), 6)
 }
+
+func TestEachUserHasItsOwnSubject(t *testing.T) {
+	_, documents := buildPlan(t, "tabs = [2, 2]\n[[documents]]\nname = 'others'\ncount = 200\ntabs = [2, 2]\nsession = '1m'")
+	tabCounts := map[string]int{}
+	for _, document := range documents {
+		for _, member := range document.Phases[0].Members {
+			tabCounts[member.Subject]++
+		}
+	}
+	require.Greater(t, len(tabCounts), len(documents))
+	for subject, tabCount := range tabCounts {
+		require.Equal(t, 2, tabCount, subject)
+	}
+}
