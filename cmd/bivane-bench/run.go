@@ -33,6 +33,7 @@ type runFlags struct {
 	scale, rateScale, startAt float64
 	edgeSites, nodesPerSite   int
 	sitesFile, rttFile        string
+	probeTenant               string
 	baselines                 []string
 }
 
@@ -61,6 +62,7 @@ func (f *runFlags) defineFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.nodesPerSite, "nodes-per-site", 0, "overrides topology.nodes_per_site")
 	flags.StringVar(&f.sitesFile, "sites-file", "", "overrides topology.sites_file")
 	flags.StringVar(&f.rttFile, "rtt-file", "", "overrides topology.rtt_file")
+	flags.StringVar(&f.probeTenant, "probe-tenant", "", "overrides probe_tenant: shared, or document")
 	flags.StringVar(&f.Disk, "disk", runner.DiskReal, "real, or emulated: data on tmpfs and 0.5 ms for each sync")
 	flags.StringVar(&f.Placement, "placement", "follow", "follow, or one of the baselines static, regional and central")
 	flags.StringVar(&f.ArchiveURL, "archive-url", "", "s3:// or file:// URL to which the core sites archive (default: no archive)")
@@ -127,6 +129,9 @@ func (f *runFlags) loadScenario(command *cobra.Command, path string) (*scenario.
 	}
 	if command.Flags().Changed("rtt-file") {
 		loaded.Topology.RTTFile = f.rttFile
+	}
+	if command.Flags().Changed("probe-tenant") {
+		loaded.ProbeTenant = scenario.ProbeTenant(f.probeTenant)
 	}
 	if command.Flags().Changed("edge-sites") {
 		loaded.Topology.EdgeSites = f.edgeSites

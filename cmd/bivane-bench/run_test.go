@@ -48,6 +48,7 @@ func runBench(t *testing.T, expectedStatus int, arguments ...string) string {
 func TestBadInputExitsWithStatus2(t *testing.T) {
 	for flag, expected := range map[string]string{
 		"--disk=tape":              "--disk is tape",
+		"--probe-tenant=document":  "requires topology.token_lifetime",
 		"--scale=0":                "--scale is 0",
 		"--host-index=1":           "--host-index is 1",
 		"--placement=central":      "needs a core site",

@@ -122,6 +122,11 @@ func (p *connectionPool) listSites(origin int) []client.Site {
 // getToken is the client's backend. It returns "" if the nodes require no token.
 func (c *connection) getToken(_ context.Context, documentID string) (string, error) {
 	job := c.pool.generator.job
+	if c.claims == nil && c.pool.generator.faults.hasOwnProbeTenant(documentID) {
+		claims := &auth.Claims{Document: &documentID, Permissions: []auth.Permission{auth.Write}}
+		claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(job.Scenario.Topology.TokenLifetime.Duration))
+		return auth.SignToken(job.TokenKey, claims)
+	}
 	if c.claims == nil || job.Token == "" {
 		return job.Token, nil
 	}

@@ -184,13 +184,14 @@ func (m *member) measureAck(edit *pendingEdit, ack *client.Ack, now time.Duratio
 	}
 	excess := latency - edit.floor
 	if excess > slowEditExcess && (d.slowestEdit == nil || result.ToMilliseconds(excess) > d.slowestEdit.AckMs-d.slowestEdit.FloorMs) {
+		faultIndexes, _ := m.listFaultsDuring(edit.start, now)
 		d.slowestEdit = &result.SlowEdit{
 			Document: d.plan.ID, Client: m.clientID, AtSeconds: edit.start.Seconds(),
 			AckMs: result.ToMilliseconds(latency), FloorMs: result.ToMilliseconds(edit.floor), LagMs: result.ToMilliseconds(edit.lag),
 			UserSite: g.world.Sites[m.plan.Site].Name, EntrySite: ack.EntrySite, Owner: ack.Owner,
 			PreviousOwner: d.location.previousOwner, BestOwner: g.world.Sites[d.phase.bestOwner].Name,
 			Seq: ack.Seq, Epoch: ack.Epoch, StoredAt: ack.StoredAt,
-			ForwardCount: ack.ForwardCount, RedirectCount: ack.RedirectCount, WasRetried: edit.wasResent,
+			ForwardCount: ack.ForwardCount, RedirectCount: ack.RedirectCount, WasRetried: edit.wasResent, Faults: faultIndexes,
 		}
 	}
 }

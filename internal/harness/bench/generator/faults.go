@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,8 @@ type faultTracker struct {
 	siteFaultCounts []atomic.Int32
 	// probeSlots and repairSlots are semaphores.
 	probeSlots, repairSlots chan struct{}
+	// probeTenants has as its keys the IDs of the documents that are being probed as scenario.DocumentTenant.
+	probeTenants sync.Map
 }
 
 func newFaultTracker(g *generator) *faultTracker {
@@ -69,6 +72,11 @@ func newFaultTracker(g *generator) *faultTracker {
 }
 
 func (t *faultTracker) hasUnstartedFault() bool { return int(t.startedCount.Load()) < len(t.faults) }
+
+func (t *faultTracker) hasOwnProbeTenant(documentID string) bool {
+	_, isFound := t.probeTenants.Load(documentID)
+	return isFound
+}
 
 // findHealthySite returns the nearest site to the given one at which no fault is in force.
 func (t *faultTracker) findHealthySite(site int) int {

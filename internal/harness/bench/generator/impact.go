@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -164,9 +165,9 @@ func (s *faultState) wasHitBy(fault *trackedFault) bool {
 	return slices.ContainsFunc(s.impacts, func(i impact) bool { return i.fault == fault })
 }
 
-// isUnaffected reports whether the interval from start to end overlaps a fault or the recovery from it, and no
-// such fault has hit the member's site or a replica of its document.
-func (m *member) isUnaffected(start, end time.Duration) (hasOverlap bool) {
+// listFaultsDuring returns the indexes of the faults that overlap, with the recovery from them, the interval from start to end, and that
+// have hit the member's site or a replica of its document. hasOverlap is also set by a fault that has hit neither.
+func (m *member) listFaultsDuring(start, end time.Duration) (indexes []int, hasOverlap bool) {
 	d := m.document
 	for _, fault := range d.generator.faults.faults {
 		if end < fault.Start || start > fault.End+checker.MaxRecoveryTime {
@@ -174,11 +175,17 @@ func (m *member) isUnaffected(start, end time.Duration) (hasOverlap bool) {
 		}
 		isDirect := func(i impact) bool { return i.fault == fault && !i.isIndirect }
 		if fault.isSiteHit[m.plan.Site] || slices.ContainsFunc(d.faultState.impacts, isDirect) {
-			return false
+			indexes = append(indexes, fault.index)
 		}
 		hasOverlap = true
 	}
-	return hasOverlap
+	return indexes, hasOverlap
+}
+
+// isUnaffected reports whether the interval from start to end overlaps only faults that listFaultsDuring omits, and at least one.
+func (m *member) isUnaffected(start, end time.Duration) bool {
+	indexes, hasOverlap := m.listFaultsDuring(start, end)
+	return hasOverlap && len(indexes) == 0
 }
 
 func (d *document) handleFaultHeal(fault *trackedFault) {
@@ -195,9 +202,13 @@ func (d *document) probeRecovery(ctx context.Context, userSite int, lastHeal tim
 	g := d.generator
 	g.faults.probeSlots <- struct{}{}
 	defer func() { <-g.faults.probeSlots }()
+	if g.job.Scenario.ProbeTenant == scenario.DocumentTenant {
+		g.faults.probeTenants.Store(d.plan.ID, nil)
+		defer g.faults.probeTenants.Delete(d.plan.ID)
+	}
 	for isProbing := true; isProbing; {
-		site := g.faults.findHealthySite(userSite)
-		err := d.writeMarker(ctx, "probe", site)
+		site, sentAt := g.faults.findHealthySite(userSite), g.getTime()
+		ack, err := d.writeMarker(ctx, "probe", site)
 		if err != nil {
 			d.reportFailure(fmt.Sprintf("the probe write at %s after the heal at %.3f s", g.world.Sites[site].Name, lastHeal.Seconds()),
 				err)
@@ -207,7 +218,11 @@ func (d *document) probeRecovery(ctx context.Context, userSite int, lastHeal tim
 			lastHeal = d.faultState.getLastHeal()
 			isComplete := lastHeal == probedHeal || err != nil
 			if isComplete {
-				d.recordRecovery(lastHeal, err == nil)
+				d.recordRecovery(lastHeal, result.Recovery{
+					Document: d.plan.ID, IsWritable: err == nil, SentAfterMs: result.ToMilliseconds(sentAt - lastHeal),
+					Route:    result.Route{EntrySite: cmp.Or(ack.EntrySite, g.world.Sites[site].Name), Owner: cmp.Or(ack.Owner, d.location.owner)},
+					StoredAt: ack.StoredAt, ForwardCount: ack.ForwardCount, RedirectCount: ack.RedirectCount, WasRetried: ack.Resent,
+				})
 			}
 			isProbing = !isComplete && lastHeal != workload.Never
 			d.faultState.isProbing = isProbing
@@ -215,10 +230,11 @@ func (d *document) probeRecovery(ctx context.Context, userSite int, lastHeal tim
 	}
 }
 
-func (d *document) recordRecovery(lastHeal time.Duration, isWritable bool) {
-	recoveryTime := workload.Never
-	if isWritable {
-		recoveryTime = d.generator.getTime() - lastHeal
+func (d *document) recordRecovery(lastHeal time.Duration, probe result.Recovery) {
+	recoveryTime, elapsed := workload.Never, d.generator.getTime()-lastHeal
+	probe.HealedAtSeconds, probe.RecoveryMs = lastHeal.Seconds(), result.ToMilliseconds(elapsed)
+	if probe.IsWritable {
+		recoveryTime = elapsed
 		d.history.RecordRecovery(recoveryTime)
 		d.refreshLocationLater()
 	}
@@ -227,8 +243,13 @@ func (d *document) recordRecovery(lastHeal time.Duration, isWritable bool) {
 			if impact := &d.faultState.impacts[index]; !impact.isRecovered {
 				impact.isRecovered = true
 				m.Faults[impact.fault.index].Recovery.Record(result.ToMilliseconds(recoveryTime))
+				probe.Faults = append(probe.Faults, impact.fault.index)
+			}
+			if impact := d.faultState.impacts[index]; impact.fault.getHealedAt() == lastHeal {
+				probe.Fault = impact.fault.index
 			}
 		}
+		m.Recoveries.RecordProbe(probe)
 	})
 }
 

@@ -58,8 +58,8 @@ func (d *document) newShortWriter(clientID string) shortWriter {
 }
 
 // writeEdits opens the document as a new client at site, which creates it if needed, and returns
-// when the edits are acknowledged.
-func (d *document) writeEdits(ctx context.Context, role string, site int, edits iter.Seq[[]byte]) error {
+// when the edits are acknowledged. observeAck, which may be nil, runs with the document's mutex.
+func (d *document) writeEdits(ctx context.Context, role string, site int, edits iter.Seq[[]byte], observeAck func(*client.Ack)) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -75,7 +75,11 @@ func (d *document) writeEdits(ctx context.Context, role string, site int, edits 
 		ClientID: clientID, SkipHistory: true,
 		OnAck: func(ack client.Ack) {
 			g.recorder.responseCount.Add(1)
-			d.withLock(func() { writer.recordAck(&ack) })
+			d.withLock(func() {
+				if writer.recordAck(&ack); observeAck != nil {
+					observeAck(&ack)
+				}
+			})
 			unchecked.Done()
 		},
 	})
@@ -106,8 +110,11 @@ func (d *document) writeEdits(ctx context.Context, role string, site int, edits 
 }
 
 // writeMarker appends one small edit as a new client at site.
-func (d *document) writeMarker(ctx context.Context, role string, site int) error {
-	return d.writeEdits(ctx, role, site, slices.Values([][]byte{[]byte(role)}))
+func (d *document) writeMarker(ctx context.Context, role string, site int) (ack client.Ack, err error) {
+	var received client.Ack // A failed write may still get its ack later.
+	err = d.writeEdits(ctx, role, site, slices.Values([][]byte{[]byte(role)}), func(observed *client.Ack) { received = *observed })
+	d.withLock(func() { ack = received })
+	return ack, err
 }
 
 // preloadContent creates the document with its initial bytes and history.
@@ -118,7 +125,7 @@ func (d *document) preloadContent(ctx context.Context) error {
 		return ctx.Err()
 	}
 	if g.job.Scenario.IsSampled(plan.Group) && plan.InitialBytes > 0 {
-		return d.writeEdits(ctx, preloadRole, plan.CreationSite, d.listInitialEdits(0, 1))
+		return d.writeEdits(ctx, preloadRole, plan.CreationSite, d.listInitialEdits(0, 1), nil)
 	}
 	if _, err := g.connections.getSharedClient(plan.CreationSite, d.plan.ID).Create(ctx, plan.ID); err != nil {
 		return fmt.Errorf("create at %s: %w", g.world.Sites[plan.CreationSite].Name, err)
@@ -129,7 +136,7 @@ func (d *document) preloadContent(ctx context.Context) error {
 	writerCount := min(1+plan.Group.InitialEdits/editsPerPreloadWriter, maxPreloadWriters, plan.InitialBytes+plan.Group.InitialEdits)
 	for index := range writerCount {
 		writers.Go(func() error {
-			return d.writeEdits(ctx, preloadRole, plan.CreationSite, d.listInitialEdits(index, writerCount))
+			return d.writeEdits(ctx, preloadRole, plan.CreationSite, d.listInitialEdits(index, writerCount), nil)
 		})
 	}
 	err := writers.Wait()

@@ -46,7 +46,7 @@ func (d *document) verifyContent(ctx context.Context) {
 		d.verifyDeletion(ctx, site)
 		return
 	}
-	if err := d.writeMarker(ctx, "final", site); err != nil {
+	if _, err := d.writeMarker(ctx, "final", site); err != nil {
 		d.reportFailure("the final write at "+name, explainError(ctx, err))
 		return
 	}

@@ -19,6 +19,7 @@ func Build(run *result.Result) (*Report, error) {
 	duration := setup.Scenario.Duration.Duration
 	report := &Report{
 		Name: setup.Scenario.Name, Seed: setup.Scenario.Seed, Placement: setup.Placement, Disk: setup.Disk,
+		ProbeTenant:   string(setup.Scenario.ProbeTenant),
 		WarmupEndedAt: run.Origin.UTC(), DurationSeconds: duration.Seconds(),
 		Sites: len(setup.Sites), Nodes: measured.Nodes, Hosts: len(run.HostIndexes), MissingHosts: run.ListMissingHosts(),
 		Documents: measured.Documents, Sessions: measured.Sessions, Connections: measured.Connections,
@@ -26,8 +27,12 @@ func Build(run *result.Result) (*Report, error) {
 		Groups: map[string]Group{}, Routing: buildRouting(measured), Faults: buildFaults(run),
 		Violations: countViolations(measured), Failures: append([]string{}, measured.Failures...),
 		Expectations: []Verdict{}, Timeline: buildTimeline(run), Phases: buildPhases(measured.Phases),
-		Samples: Samples{append([]result.Violation{}, measured.Violations...), append([]result.SlowEdit{}, measured.SlowEdits...)},
-		source:  run,
+		Samples: Samples{
+			Violations: append([]result.Violation{}, measured.Violations...), SlowEdits: append([]result.SlowEdit{}, measured.SlowEdits...),
+			SlowRecoveries: measured.Recoveries.ListSlowestProbes(), RecoveryRoutes: measured.Recoveries.ListSlowestRoutes(),
+			UnavailableSplits: append([]result.UnavailableSplit{}, measured.UnavailableSamples...),
+		},
+		source: run,
 	}
 	if setup.HostCount > 1 {
 		report.HostLayout, report.HostRTTMs = string(setup.HostLayout), Number(slices.Min(run.HostRTTsMs))
@@ -92,19 +97,20 @@ func buildRouting(measured *result.Measurements) Routing {
 }
 
 func buildFaults(run *result.Result) Faults {
-	total, each := &result.Fault{}, []Fault{}
+	total, each, totalLateCount := &result.Fault{}, []Fault{}, 0
 	for index, injection := range run.Setup.Injections {
-		measured := &run.Measurements.Faults[index]
+		measured, lateCount := &run.Measurements.Faults[index], run.Measurements.Recoveries.CountLateProbes(index)
 		total.Merge(measured)
+		totalLateCount += lateCount
 		each = append(each, Fault{
 			Kind: string(injection.Kind), AtSeconds: injection.Start.Seconds(), DurationSeconds: injection.Duration.Seconds(),
-			Targets: injection.Targets, FaultFigures: buildFaultFigures(measured),
+			Targets: injection.Targets, FaultFigures: buildFaultFigures(measured, lateCount),
 		})
 	}
 	total.QuorumLostDocuments = run.Measurements.QuorumLostDocuments
 	total.FalseFailovers = run.Measurements.FalseFailovers
 	return Faults{
-		FaultFigures: buildFaultFigures(total), Each: each, UnavailableSplits: run.Measurements.UnavailableSplits,
+		FaultFigures: buildFaultFigures(total, totalLateCount), Each: each, UnavailableSplits: run.Measurements.UnavailableSplits,
 		LastingAckMs: newDistribution(mergeLastingAcks(run)), SettledAckMs: newDistribution(mergeSettledAcks(run)),
 	}
 }
@@ -134,9 +140,9 @@ func mergeSettledAcks(run *result.Result) *histogram.Histogram {
 	return acks
 }
 
-func buildFaultFigures(fault *result.Fault) FaultFigures {
+func buildFaultFigures(fault *result.Fault, lateCount int) FaultFigures {
 	return FaultFigures{
-		FailoverMs: newDistribution(&fault.Failover), RecoveryMs: newDistribution(&fault.Recovery),
+		FailoverMs: newDistribution(&fault.Failover), RecoveryMs: newDistribution(&fault.Recovery), LateWrites: lateCount,
 		TypistFailoverMs:     newDistribution(&fault.FailoverByKind[result.TypistWait]),
 		ListenerFailoverMs:   newDistribution(&fault.FailoverByKind[result.ListenerWait]),
 		YWebsocketFailoverMs: newDistribution(&fault.FailoverByKind[result.YWebsocketWait]),

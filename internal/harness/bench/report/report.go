@@ -63,6 +63,7 @@ type Report struct {
 	Seed            int64     `json:"seed"`
 	Placement       string    `json:"placement"`
 	Disk            string    `json:"disk"`
+	ProbeTenant     string    `json:"probe_tenant"`
 	WarmupEndedAt   time.Time `json:"warmup_ended_at"`
 	DurationSeconds float64   `json:"duration_s"`
 	Sites           int       `json:"sites"`
@@ -149,6 +150,7 @@ type FaultFigures struct {
 	ListenerFailoverMs   Distribution `json:"listener_failover_ms"`
 	YWebsocketFailoverMs Distribution `json:"y_websocket_failover_ms"`
 	RecoveryMs           Distribution `json:"recovery_ms"`
+	LateWrites           int          `json:"late_writes"`
 	RepairMs             Distribution `json:"repair_ms"`
 	QuorumLostDocuments  int          `json:"quorum_lost_documents"`
 	FalseFailovers       int          `json:"false_failovers"`
@@ -199,6 +201,9 @@ type Second struct {
 
 // Samples holds examples for debugging.
 type Samples struct {
-	Violations []result.Violation `json:"violations"`
-	SlowEdits  []result.SlowEdit  `json:"slow_edits"`
+	Violations        []result.Violation        `json:"violations"`
+	SlowEdits         []result.SlowEdit         `json:"slow_edits"`
+	SlowRecoveries    []result.Recovery         `json:"slow_recoveries"`
+	RecoveryRoutes    []result.RouteRecovery    `json:"recovery_routes"`
+	UnavailableSplits []result.UnavailableSplit `json:"unavailable_splits"`
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/bivane/fabric/internal/harness/bench/scenario"
 )
 
 const (
@@ -50,6 +52,9 @@ func (f Fault) DescribeTargets() string {
 func (r *Report) DescribeSetup() string {
 	description := fmt.Sprintf("%d sites, %d nodes, %d documents, %d sessions on %d connections, for %g s. Hosts: %d. Placement: %s. Disk: %s. Seed: %d.",
 		r.Sites, r.Nodes, r.Documents, r.Sessions, r.Connections, r.DurationSeconds, r.Hosts, r.Placement, r.Disk, r.Seed)
+	if r.ProbeTenant == string(scenario.DocumentTenant) {
+		description += " Each probe write has its own tenant, so this run does not show that P5 holds."
+	}
 	if len(r.MissingHosts) > 0 {
 		description += fmt.Sprintf(" This report lacks %d of the run's hosts, so no [[expect]] is evaluated: "+
 			"merge all with \"bivane-bench report\".", len(r.MissingHosts))

@@ -26,7 +26,9 @@ type Measurements struct {
 	Redirects, ClientErrors               uint64
 	QuorumLostDocuments, FalseFailovers   int
 	// UnavailableSplits is nil unless the host has asked for the status.
-	UnavailableSplits *int
+	UnavailableSplits  *int
+	UnavailableSamples []UnavailableSplit
+	Recoveries         Recoveries
 	// MoveCounts counts moves by the names of the previous and the new owner site.
 	MoveCounts map[string]map[string]int
 	Cost       Cost
@@ -106,6 +108,8 @@ type SlowEdit struct {
 	ForwardCount  uint32   `json:"forward_hops"`
 	RedirectCount uint32   `json:"redirects"`
 	WasRetried    bool     `json:"retried"`
+	// Faults has the indexes of the injections that affected the edit.
+	Faults []int `json:"faults"`
 }
 
 // Merge adds other to m.
@@ -125,6 +129,8 @@ func (m *Measurements) Merge(other *Measurements) {
 	m.QuorumLostDocuments += other.QuorumLostDocuments
 	m.FalseFailovers += other.FalseFailovers
 	m.UnavailableSplits = cmp.Or(m.UnavailableSplits, other.UnavailableSplits)
+	m.UnavailableSamples = append(m.UnavailableSamples, other.UnavailableSamples...)
+	m.Recoveries.merge(&other.Recoveries)
 	for from, counts := range other.MoveCounts {
 		for to, count := range counts {
 			m.addMoves(from, to, count)

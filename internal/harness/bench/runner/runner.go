@@ -188,7 +188,7 @@ func (r *runner) measureRun(ctx context.Context) (*result.Result, error) {
 	group.Go(func() { nodeMeasurements.Cost = r.measureCost(ctx) })
 	var load result.HostLoad
 	group.Go(func() { load = r.measureHostLoad(ctx) })
-	group.Go(func() { nodeMeasurements.UnavailableSplits = r.countUnavailableSplits(ctx) })
+	group.Go(func() { r.measureUnavailableSplits(ctx, nodeMeasurements) })
 	err = r.waitForStage(ctx, generator.Drained)
 	group.Wait()
 	nodeMeasurements.Cost.Hosts = []result.HostLoad{load}

@@ -21,6 +21,7 @@ const defaultValues = `
 seed = 1
 warmup = "20s"
 duration = "120s"
+probe_tenant = "shared"
 
 [topology]
 edge_sites = 300

@@ -38,12 +38,22 @@ type Scenario struct {
 	Warmup       Duration      `toml:"warmup"`
 	Duration     Duration      `toml:"duration"`
 	ClosedProbes int           `toml:"closed_probes"`
+	ProbeTenant  ProbeTenant   `toml:"probe_tenant"`
 	Topology     Topology      `toml:"topology"`
 	Documents    []Group       `toml:"documents"`
 	Moves        []Move        `toml:"moves"`
 	Faults       []Fault       `toml:"faults"`
 	Expect       []Expectation `toml:"expect"`
 }
+
+// ProbeTenant says whose share of a node the writes after a heal use.
+type ProbeTenant string
+
+// The values of probe_tenant. Only SharedTenant judges P5, because one customer may own every document that a fault has hit.
+const (
+	SharedTenant   ProbeTenant = "shared"
+	DocumentTenant ProbeTenant = "document"
+)
 
 // Topology describes the sites, nodes and network.
 type Topology struct {

@@ -79,6 +79,9 @@ func (s *Scenario) Validate() error {
 	checkBounds(v, "duration", s.Duration.Duration, time.Millisecond, maxDuration)
 	v.requireCondition(len(s.Documents) > 0, "documents", "needs at least one [[documents]] group")
 	checkBounds(v, "closed_probes", s.ClosedProbes, 0, maxCount)
+	checkChoice(v, "probe_tenant", s.ProbeTenant, SharedTenant, DocumentTenant)
+	v.requireCondition(s.ProbeTenant != DocumentTenant || s.Topology.TokenLifetime.Duration > 0,
+		"probe_tenant", "is %q, which requires topology.token_lifetime", s.ProbeTenant)
 	v.prefix = "topology."
 	v.checkTopology(s.Topology)
 	for index, group := range s.Documents {
