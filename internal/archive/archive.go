@@ -86,7 +86,8 @@ func New(d Dependencies, config Config) *Archive {
 	a.Tombstones = &Tombstones{env: d.Env, registry: d.Registry, owned: map[string]*ownedShard{}}
 	d.Env.Clock.Schedule(tombstoneRetryDelay, func() { queuedTombstones{d.Env, d.Registry}.sendBatch(nil) })
 	a.Uploader = &Uploader{env: d.Env, duties: d.Duties, registry: d.Registry, statistics: &a.statistics, holdCounts: map[*replication.Replica]int{}}
-	a.Uploader.minRewriteCount = config.MinRewriteCount
+	a.Uploader.minRewriteCount, a.Uploader.spoolRuns = config.MinRewriteCount, map[*replication.Replica]*spoolRun{}
+	a.Uploader.spool = startSpool(a.Uploader)
 	a.Reader = &Reader{env: d.Env, duties: d.Duties, registry: d.Registry, service: d.Service}
 	a.Server = &Server{env: d.Env, membership: d.Membership, buckets: a.buckets, statistics: &a.statistics}
 	stores := map[string]host.ObjectStore{"": config.Store}

@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bivane/fabric/internal/consensus/replication"
 	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/document/duty"
+	"github.com/bivane/fabric/internal/format/version"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/timeouts"
@@ -32,8 +35,15 @@ type deletionUpload struct {
 	isHolding, isOutageCurrent bool
 }
 
+// spoolRun is what the attempts of a deletion have written to the spool.
+type spoolRun struct {
+	// mark covers the changes that the spool has synced, or is nil.
+	mark      *wire.DutyMark
+	isRunning bool
+}
+
 // PrepareDeletion calls done with nil once the archive has every change of split, so that an operator can undo a mistake. done must propose
-// the deletion in the same event. In an outage of the archive it does not wait, and the tombstone tells a restore of the gap.
+// the deletion in the same event. In an outage of the archive it waits only until the node's spool has those changes.
 // elapsed is the request's age. If the upload outlasts the request, done gets a retryable error, and the upload continues.
 func (u *Uploader) PrepareDeletion(replica *replication.Replica, split *document.Split, elapsed time.Duration, done func(*wire.Error)) {
 	d := &deletionUpload{Uploader: u, replica: replica, split: split, term: replica.Term(), done: done}
@@ -62,7 +72,48 @@ func (u *Uploader) CheckChange(replica *replication.Replica) *wire.Error {
 
 func (d *deletionUpload) canProceed() bool {
 	mark := d.duties.FindMark(d.replica, wire.Duty_DUTY_ARCHIVE)
-	return mark == nil || d.isOutageCurrent && d.getArchivers(d.replica).isBlocked() || d.split.IsRestoring() || d.split.IsCovered(mark) && d.split.IsIdle()
+	if mark == nil || d.split.IsRestoring() || d.isInOutage() && !d.canSpool() {
+		return true
+	}
+	run := d.spoolRuns[d.replica]
+	return (d.split.IsCovered(mark) || run != nil && run.mark != nil && d.split.IsCovered(run.mark)) && d.split.IsIdle()
+}
+
+func (d *deletionUpload) isInOutage() bool {
+	return d.isOutageCurrent && d.getArchivers(d.replica).isBlocked()
+}
+
+// canSpool is false on a low disk, where a deletion must free space. The tombstone then tells a restore of the gap.
+func (d *deletionUpload) canSpool() bool {
+	return d.env.ClusterVersion.IsAtLeast(version.Cluster6) && !d.duties.IsDiskLow()
+}
+
+// spoolChanges continues after what the spool has from earlier attempts, so that a repeated deletion makes progress.
+func (d *deletionUpload) spoolChanges() {
+	if !d.deadline.IsPending() {
+		return
+	}
+	run, previous := d.spoolRuns[d.replica], d.duties.FindMark(d.replica, wire.Duty_DUTY_ARCHIVE)
+	if run == nil {
+		run = &spoolRun{}
+		d.spoolRuns[d.replica] = run
+	}
+	if run.isRunning || previous == nil || d.split.IsCovered(cmp.Or(run.mark, previous)) {
+		d.env.Clock.Schedule(deletionRetryDelay, d.runStep)
+		return
+	}
+	archivers := d.getArchivers(d.replica)
+	started := &upload{
+		Task:     duty.Task{Replica: d.replica, Split: d.split, Previous: cmp.Or(run.mark, previous)},
+		uploader: d.Uploader, archivers: archivers, archiveID: archivers.getArchiveID(), term: d.term, isSpooled: true,
+		done: func(mark *wire.DutyMark) {
+			run.mark, run.isRunning = cmp.Or(mark, run.mark), false
+			d.handleUpload(mark)
+		},
+	}
+	run.isRunning = true
+	d.runningCount++
+	started.scheduleStep(started.start)
 }
 
 func (d *deletionUpload) runStep() {
@@ -72,6 +123,9 @@ func (d *deletionUpload) runStep() {
 		d.finish(replication.NewRedirect().Error)
 	case d.canProceed():
 		d.finish(nil)
+	case d.isInOutage():
+		d.startHold()
+		d.split.AwaitAccepted(func(bool) { d.spoolChanges() })
 	case d.getArchivers(d.replica).isBlocked():
 		d.getArchivers(d.replica).confirmOutage(func() {
 			d.isOutageCurrent = true
@@ -102,6 +156,7 @@ func (d *deletionUpload) startHold() {
 func (u *Uploader) releaseHold(replica *replication.Replica) {
 	if u.holdCounts[replica]--; u.holdCounts[replica] == 0 {
 		delete(u.holdCounts, replica)
+		delete(u.spoolRuns, replica)
 	}
 }
 

@@ -42,6 +42,9 @@ type Uploader struct {
 	runningCount             int
 	// holdCounts has the number of deletions for which each replica refuses changes.
 	holdCounts map[*replication.Replica]int
+	// spoolRuns has an element only for replicas in holdCounts.
+	spoolRuns map[*replication.Replica]*spoolRun
+	spool     *spool
 }
 
 type waitingUpload struct {
@@ -97,7 +100,7 @@ func (u *Uploader) startUploads(queue *[]waitingUpload, maxRunningCount int) {
 func (u *Uploader) newCall(replica *replication.Replica, kind wire.ObjectKind) *wire.ArchiveCall {
 	historyID, generation := replica.History()
 	call := u.getArchivers(replica).newCall(location.DocumentID(replica.Key()))
-	call.Object = &wire.ArchiveObject{OwnerSite: u.env.Self.Site, Residency: call.Residency}
+	call.Object = &wire.ArchiveObject{OwnerSite: u.env.Self.Site, Residency: call.Residency, OwnerTerm: replica.Term()}
 	call.Name = &wire.ObjectName{Kind: kind, Generation: generation, HistoryId: historyID}
 	return call
 }
@@ -129,6 +132,8 @@ type upload struct {
 	archivers       *archiverSet
 	archiveID, term uint64
 	done            func(*wire.DutyMark)
+	// isSpooled sends the objects to the node's spool instead of an archiver.
+	isSpooled bool
 
 	historyID uint64
 	progress  *wire.ArchiveProgress
@@ -144,7 +149,7 @@ func (p *upload) scheduleStep(step func()) {
 	p.uploader.env.Admission.Defer(admission.Background, stepCost, func() {
 		historyID, _ := p.Replica.History()
 		isCurrent := p.Replica.IsOwner() && p.Replica.Term() == p.term && (p.historyID == 0 || p.historyID == historyID) && !p.Split.IsRestoring()
-		isRefused := p.archivers.isDown || p.IsBackfill && p.archivers.refusesBackfill()
+		isRefused := p.archivers.isDown && !p.isSpooled || p.IsBackfill && p.archivers.refusesBackfill()
 		if !isCurrent || isRefused || p.archivers.getArchiveID() != p.archiveID || !p.Replica.TryRead(step) {
 			p.finish(nil)
 		}
@@ -161,6 +166,10 @@ func (p *upload) finish(mark *wire.DutyMark) {
 }
 
 func (p *upload) sendObject(call *wire.ArchiveCall, next func()) {
+	if p.isSpooled {
+		p.uploader.spool.addObject(call, next)
+		return
+	}
 	// A large document would never finish if any of its objects could be refused.
 	call.ArchiveId, call.IsBackfill, p.IsBackfill = p.archiveID, p.IsBackfill, false
 	p.archivers.uploadObject(call, func(isStored bool) {

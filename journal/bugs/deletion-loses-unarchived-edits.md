@@ -13,9 +13,23 @@ A follower's slow clock dated a deletion before the last edits. A deletion never
 
 **Tests.** `internal/node/fabric/archive_deletion_test.go`.
 
+## A deletion during an outage
+
+The first fix did not wait in an outage, and the replicas were erased with their unarchived edits. The owner now runs the ordinary upload into a spool on its own disk, syncs that, and then deletes.
+
+| option | result |
+|---|---|
+| Refuse the deletion until the archive returns | Loses nothing, but a broken bucket would make every edited document undeletable, also on a full disk |
+| Each replica keeps its log, and uploads it later | Three copies. A follower may lack the last commits, and a base needs a loaded document, so this needs a second upload path. Not built |
+| A spool at the owner (chosen) | One copy, and no new message |
+
+**Cost.** Such a deletion takes one more sync, and refuses edits meanwhile. Its unarchived bytes stay on one disk until the archive returns, for at most 7 days. The table needs cluster version 6.
+
+**Tests.** `TestDeletionDuringAnOutageOfTheArchiveCanBeUndone` and the two after it.
+
 ## Still open
 
-- A document that is deleted during an outage of the archive loses its unarchived edits. Keeping them would make the erasure depend on the archive, and refusing the deletion would make it unavailable.
+- The spool is lost with its node's disk. A node with a low disk writes none, and erases it after five minutes of an outage, because a deletion must free space.
 - A snapshot frees unarchived edits if the owner's disk is low after five minutes of an outage, or while the cluster has no archiver. The alternative is a full disk.
 
 In each case a restore fails and names the time. `internal/node/fabric/archive_known_test.go` has the tests.

@@ -6,13 +6,18 @@
 
 **Cause.** The revived history repeats the survivor's log, which seemed to cover the time.
 
-**Fix.** If the archive has no object of a history that the revived one names as its ancestor, a time before the first base fails as expired.
+**First fix.** A time before the first base failed if the history named an ancestor without objects. A survivor without a mark names none, so seed 1462 still failed, and the model kept an exception.
 
-**Cost.** Such times fail even if the revival discarded nothing. They are older than `history_retention`.
+**Fix.** A revival adds 1,000 to the term, and each object now has the term of its uploader. In the oldest history of the archive, a time fails if the terms of its last change and of the next change or upload
+differ by that much. The error names the time of the last change, which succeeds. This needs no record of the revival, covers an emptied bucket too, and replaces the first fix. The model accepts no wrong state any more.
 
-**Test.** `TestRestoreOfATimeInAnExpiredHistoryFailsAfterARevival`.
+**Cost.** The times from the last surviving change to the next change or upload fail even if the revival discarded nothing. They have expired, or the document was revived before its first upload.
+In an object of 0.4.0 the term is unknown, so those times also fail before the first upload of a document that was restored in its own cluster.
+
+**Test.** `TestRestoreOfATimeInAnExpiredHistoryFailsAfterARevival`, and `TestArchiveMatchesItsModel`.
 
 ## Still open
 
-A history whose survivor had no mark names no ancestor, and nothing then tells of the discarded edit. Seed 1404 now passes a strict model, and seed 1462 does not. Failing every time before a revived history's first base would also
-refuse right states within the retention, so a fix needs the time of the revival. `TestRestoreOfAnExpiredHistoryFailsIfItsSurvivorHadNoMark` is expected to fail, and the model keeps its exception.
+An edit that was never uploaded, and that a revival has discarded, leaves no trace. The archive and the survivor are then the same as if it had never been made, so a restore must answer both cases alike.
+Failing both would refuse every time between a revived document's last edit and its revival, which for an idle document is its whole retention. So it gets the surviving state while the archive has the earlier history.
+`TestRestoreFailsAtTheTimeOfADiscardedEditThatWasNeverUploaded` is expected to fail.

@@ -34,6 +34,6 @@ The medians differ by 8%, which is within the spread. 100,000 documents were not
 `TestArchiveMatchesItsModel` keeps the true state of a document at every seq and time, through large edits and snapshots, copies, fills, moves, restarts, revivals, an emptied bucket, the expiry and a deletion. It then removes, truncates or misplaces one object.
 Its first 60 seeds found that a read at a time failed if the document's oldest snapshot was written again at the same seq. Seed 295 found that a later document was restored empty if a gap followed its empty first upload.
 Seeds 1144 and 1176 found that the expiry deleted a base which a revived history still needed, so an earlier generation now expires only as a whole.
-Seeds 1404 and 1462 restored a time at which the document had an edit that a revival later discarded, after that history had expired. They got the revived history's state, as a read at that time does. No object tells of the edit any more, so the model accepts that.
+Seeds 1404 and 1462 restored a time at which the document had an edit that a revival later discarded, after that history had expired. They got the revived history's state, and [now get an error](../bugs/restore-after-expiry-of-revived-history.md).
 
 The model has no second cluster and no change of the archivers, which only scripted tests cover.

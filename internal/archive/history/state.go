@@ -83,8 +83,6 @@ func (t *timeline) findStart(timeMs int64) (base *wire.ObjectName, firstIndex ui
 		return base, base.FirstIndex, nil
 	case len(t.chain) == 0:
 		return nil, 0, ErrNoContent
-	case t.hasExpiredAncestor():
-		return nil, 0, t.describeOldestBase()
 	case t.chain[0].FirstIndex <= object.FirstLogIndex:
 		return nil, object.FirstLogIndex, nil
 	}
@@ -96,14 +94,10 @@ func (t *timeline) findStart(timeMs int64) (base *wire.ObjectName, firstIndex ui
 	case first != nil && first.Restore != nil && first.Restore.PartIndex == 0:
 		return nil, t.chain[0].FirstIndex, nil
 	case len(t.bases) > 0:
-		return nil, 0, t.describeOldestBase()
+		return nil, 0, fmt.Errorf("%w, and its oldest is that of %s", ErrTooEarly, formatTime(t.bases[0].TimeMs))
 	default:
 		return nil, 0, fmt.Errorf("%w, because it has neither the start of the log nor a complete base", ErrTooEarly)
 	}
-}
-
-func (t *timeline) describeOldestBase() error {
-	return fmt.Errorf("%w, and its oldest is that of %s", ErrTooEarly, formatTime(t.bases[0].TimeMs))
 }
 
 func (t *timeline) readState(timeMs int64) (*State, error) {

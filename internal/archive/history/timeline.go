@@ -8,6 +8,7 @@ import (
 
 	"github.com/bivane/fabric/internal/archive/object"
 	"github.com/bivane/fabric/internal/document"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -21,8 +22,6 @@ type timeline struct {
 	bases []*wire.ObjectName
 	// The history is known to have reached endIndex and endSeq, whether or not its segments do.
 	endIndex, endSeq uint64
-	// ancestors is set by addAncestors.
-	ancestors []*wire.Ancestor
 	// tombstone is nil unless one names the history's last change.
 	tombstone *wire.ObjectName
 }
@@ -67,7 +66,7 @@ func (t *timeline) isEmpty() bool {
 }
 
 func (t *timeline) selectObjects(l *Listing, ancestors []*wire.Ancestor) {
-	t.archivedLog, t.ancestors = l.openLog(t.historyID, ancestors), ancestors
+	t.archivedLog = l.openLog(t.historyID, ancestors)
 	for _, segment := range t.chain {
 		t.timeMs = max(t.timeMs, segment.TimeMs)
 	}
@@ -87,14 +86,6 @@ func (t *timeline) addAncestors() error {
 		t.selectObjects(t.listing, t.contents[t.chain[0]].Ancestors)
 	}
 	return err
-}
-
-// hasExpiredAncestor reports whether the expiry has deleted a history that this one continues. The revival may have discarded
-// changes of that one, so the log proves no state before the first base.
-func (t *timeline) hasExpiredAncestor() bool {
-	return len(t.bases) > 0 && slices.ContainsFunc(t.ancestors, func(ancestor *wire.Ancestor) bool {
-		return !slices.ContainsFunc(t.listing.names, func(name *wire.ObjectName) bool { return name.HistoryId == ancestor.HistoryId })
-	})
 }
 
 // findBase returns the last base from at most timeMs, or nil.
@@ -165,7 +156,9 @@ func (t *timeline) hasStarted(timeMs int64, previous *timeline) (bool, error) {
 		return false, nil // No client sees a history before the last part of its restore.
 	case previous != nil:
 		return t.followsHistory(previous, timeMs, last, next)
-	case last != nil || len(t.chain) == 0:
+	case last != nil:
+		return true, t.checkRevival(timeMs, last, next)
+	case len(t.chain) == 0:
 		return true, nil
 	}
 	// Before its first change, a document is known to exist only from an upload without one.
@@ -173,6 +166,30 @@ func (t *timeline) hasStarted(timeMs int64, previous *timeline) (bool, error) {
 	start := t.chain.findRun(object.FirstLogIndex)
 	isLater := t.isComplete(start) || slices.ContainsFunc(start, func(segment *wire.ObjectName) bool { return segment.TimeMs > timeMs })
 	return isUploaded || !isLater, nil
+}
+
+// checkRevival is for the oldest history in the archive. The objects of an earlier one may have expired, with changes that a revival has
+// discarded. So it fails unless the terms prove that no revival lies between last and next, which are the results of findChanges.
+func (t *timeline) checkRevival(timeMs int64, last, next *object.Command) error {
+	survivorTimeMs := max(last.GetTime(), 1)
+	if t.generation == 0 || timeMs <= survivorTimeMs {
+		return nil
+	}
+	var nextTerm uint64
+	if next != nil {
+		nextTerm = next.Entry.Term
+	} else {
+		segment := t.chain[len(t.chain)-1]
+		if _, err := t.readCommands(segment); err != nil {
+			return err
+		}
+		nextTerm = t.contents[segment].OwnerTerm
+	}
+	if nextTerm != 0 && nextTerm < last.Entry.Term+location.RevivalTermGap {
+		return nil
+	}
+	return fmt.Errorf("the archive has no object from before its revival, and cannot tell whether a revival has discarded changes after seq %d: "+
+		"pass %s for the state that survived", last.GetLastSeq(), formatTime(survivorTimeMs))
 }
 
 // followsHistory is hasStarted for a timeMs after the last change of previous. last and next are the results of findChanges.

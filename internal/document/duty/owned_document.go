@@ -275,8 +275,7 @@ func (d *ownedDocument) KeepsUnarchived() bool {
 		return false
 	}
 	policy, state := s.workers[wire.Duty_DUTY_ARCHIVE].GetPolicy(d.residency), &d.duties[wire.Duty_DUTY_ARCHIVE]
-	isDiskNeeded := s.isDiskLow() && policy.IsBlocked && s.env.Clock.Now()-policy.BlockedSince >= minDiscardingOutage
-	if !isDiskNeeded && d.split.CountBytesAfter(state.mark) < maxUnarchivedBytes {
+	if !s.NeedsDiskSpace(policy) && d.split.CountBytesAfter(state.mark) < maxUnarchivedBytes {
 		return true
 	}
 	if state.mark.HistoryId == 0 {
@@ -288,3 +287,11 @@ func (d *ownedDocument) KeepsUnarchived() bool {
 	}
 	return false
 }
+
+// NeedsDiskSpace reports whether the node frees what an archive with policy lacks, instead of keeping it until the outage ends.
+func (s *Scheduler) NeedsDiskSpace(policy Policy) bool {
+	return s.isDiskLow() && policy.IsBlocked && s.env.Clock.Now()-policy.BlockedSince >= minDiscardingOutage
+}
+
+// IsDiskLow reports whether the node is short of disk space.
+func (s *Scheduler) IsDiskLow() bool { return s.isDiskLow() }

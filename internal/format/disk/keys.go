@@ -63,6 +63,9 @@ const (
 	// TablePendingUpdates maps an entry's ID to its PendingUpdates, and that ID and an index to a chunk of their bytes.
 	// Release 0.3.0 ignores it.
 	TablePendingUpdates Table = 'y'
+	// TableSpooledObject maps a residency, a time and an ID to a wire.ArchiveCall of a deleted document, until the archive has that.
+	// It needs cluster version 6.
+	TableSpooledObject Table = 'z'
 )
 
 // Key returns the key of name in the table, with capacity for an 8-byte suffix.

@@ -51,3 +51,7 @@ func NewTombstone(lost *wire.Record, generation uint64) *wire.Record {
 	record.Configuration.Deleted = true
 	return record
 }
+
+// RevivalTermGap is added to the highest known term at a revival. The lost replicas were a quorum, so they may have used
+// higher ones. A smaller difference between two terms proves that no revival separates them.
+const RevivalTermGap = 1000

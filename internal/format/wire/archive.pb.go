@@ -343,7 +343,9 @@ type ArchiveObject struct {
 	// The object's own key, which the archiver sets. Release 0.4.0 sets neither this field nor the next.
 	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	// In a segment: the earlier histories whose objects are also those of this one.
-	Ancestors     []*Ancestor `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Ancestors []*Ancestor `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// The Raft term of the owner that has uploaded the object. Release 0.4.0 does not set it.
+	OwnerTerm     uint64 `protobuf:"varint,8,opt,name=owner_term,json=ownerTerm,proto3" json:"owner_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +427,13 @@ func (x *ArchiveObject) GetAncestors() []*Ancestor {
 		return x.Ancestors
 	}
 	return nil
+}
+
+func (x *ArchiveObject) GetOwnerTerm() uint64 {
+	if x != nil {
+		return x.OwnerTerm
+	}
+	return 0
 }
 
 // ArchiveCall asks an archiver to write or to read. With neither, it checks that the archiver can write. An ArchiveResult answers it.
@@ -674,7 +683,7 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"editTimeMs\x12\x1b\n" +
 	"\tupload_id\x18\v \x01(\x04R\buploadId\x12\x1c\n" +
-	"\tresidency\x18\f \x01(\tR\tresidency\"\xbc\x02\n" +
+	"\tresidency\x18\f \x01(\tR\tresidency\"\xdb\x02\n" +
 	"\rArchiveObject\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.bivane.wire.v1.EntryR\aentries\x120\n" +
 	"\x06values\x18\x02 \x03(\v2\x18.bivane.wire.v1.KeyValueR\x06values\x12A\n" +
@@ -683,7 +692,9 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"owner_site\x18\x04 \x01(\tR\townerSite\x12\x1c\n" +
 	"\tresidency\x18\x05 \x01(\tR\tresidency\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x126\n" +
-	"\tancestors\x18\a \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\"\xbf\x02\n" +
+	"\tancestors\x18\a \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\x12\x1d\n" +
+	"\n" +
+	"owner_term\x18\b \x01(\x04R\townerTerm\"\xbf\x02\n" +
 	"\vArchiveCall\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +

@@ -99,6 +99,7 @@ func (m *ArchiveObject) CloneVT() *ArchiveObject {
 	r.OwnerSite = m.OwnerSite
 	r.Residency = m.Residency
 	r.Key = m.Key
+	r.OwnerTerm = m.OwnerTerm
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -429,6 +430,11 @@ func (m *ArchiveObject) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwnerTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnerTerm))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Ancestors) > 0 {
 		for iNdEx := len(m.Ancestors) - 1; iNdEx >= 0; iNdEx-- {
@@ -830,6 +836,9 @@ func (m *ArchiveObject) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OwnerTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwnerTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1686,6 +1695,25 @@ func (m *ArchiveObject) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnerTerm", wireType)
+			}
+			m.OwnerTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwnerTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package fabric_test
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -338,11 +339,19 @@ func expireDiscardedEdit(t *testing.T, survivorHasMark bool) (*cluster, int64) {
 }
 
 func TestRestoreOfATimeInAnExpiredHistoryFailsAfterARevival(t *testing.T) {
-	c, beforeMs := expireDiscardedEdit(t, true)
-	next := startCluster(t)
-	require.Contains(t, strings.Join(next.restoreArchive(c.Objects, beforeMs, ""), ""), "the archive lacks its state at that time")
-	require.Empty(t, next.restoreArchive(c.Objects, c.markTime(), ""))
-	require.Equal(t, []string{"a", "b"}, next.readEdits(0, 0))
+	for name, survivorHasMark := range map[string]bool{"survivor with a mark": true, "survivor without a mark": false} {
+		t.Run(name, func(t *testing.T) {
+			c, beforeMs := expireDiscardedEdit(t, survivorHasMark)
+			afterMs := c.markTime()
+			next := startSites(&cluster{t: t}, 2*sitesPerArea, farRTT)
+			failure := strings.Join(next.restoreArchive(c.Objects, beforeMs, ""), "")
+			require.Contains(t, failure, "a revival has discarded changes after seq 2")
+			survivorTime, err := time.Parse(time.RFC3339Nano, regexp.MustCompile(`pass (\S+)`).FindStringSubmatch(failure)[1])
+			require.NoError(t, err)
+			c.requireRestored(survivorTime.UnixMilli(), "a", "b")
+			c.requireRestored(afterMs, "a", "b")
+		})
+	}
 }
 
 func TestUndoThroughANodeThatRefusesHistoryReadsOmitsNoEdit(t *testing.T) {

@@ -251,3 +251,67 @@ func TestRestoredDeletionKeepsItsResidency(t *testing.T) {
 	require.Empty(t, next.restoreArchive(inside, history.Latest, ""))
 	require.Equal(t, insideLabel, next.listHomeShard()[0].Record.Configuration.Residency)
 }
+
+// countSpooledObjects counts those on all disks.
+func (c *cluster) countSpooledObjects() (objectCount int) {
+	start, end := disk.TableSpooledObject.Bounds()
+	for _, node := range c.Nodes() {
+		node.Disk.Written().Scan(start, end, func(_, _ []byte) bool {
+			objectCount++
+			return true
+		})
+	}
+	return objectCount
+}
+
+func TestDeletionDuringAnOutageOfTheArchiveCanBeUndone(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	beforeMs := c.deleteInOutage()
+	require.Empty(t, c.listHolders())
+	for _, node := range c.getSiteNodes(0) {
+		node.CutPower()
+		node.Start()
+	}
+	c.RunFor(time.Minute)
+	c.Objects.Faults.Lost = 0
+	c.RunFor(30 * time.Second)
+	c.requireRestored(beforeMs, "a", "b")
+	require.Zero(t, c.countSpooledObjects())
+}
+
+func TestBusyCopyThatIsDeletedDuringAnOutageKeepsEveryAcknowledgedEdit(t *testing.T) {
+	c, snapshot := newSlowlyArchivingCluster(t), strings.Repeat("S", 3<<20)
+	c.Objects.Faults.Lost = 1
+	c.writeCopy(snapshot)
+	gateway, expected, lastAckMs := c.getSiteNodes(0)[0], []string{snapshot, "c"}, int64(0)
+	build := func() *wire.Request {
+		return newAppendRequest(&wire.Append{ClientId: "typist", FirstClientSeq: uint64(len(expected)) - 1, Edits: [][]byte{[]byte("a")}})
+	}
+	var appendNext func()
+	appendNext = func() {
+		c.submitUntilFinal(gateway, documentID, build, func(response *wire.Response) {
+			if response.Error == nil {
+				expected, lastAckMs = append(expected, "a"), gateway.Environment().Clock.WallTime().UnixMilli()-1
+				appendNext()
+			}
+		})
+	}
+	gateway.Do(appendNext)
+	require.True(t, c.RunUntil(time.Minute, func() bool { return len(expected) > 3 }))
+	require.Nil(t, c.submitRequest(0, newDeleteRequest()).Error)
+	c.Objects.Faults.Lost = 0
+	c.RunFor(30 * time.Second)
+	c.requireRestored(lastAckMs, expected...)
+}
+
+func TestLowDiskFreesTheSpoolDuringALongOutage(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.deleteInOutage()
+	for _, node := range c.getSiteNodes(0) {
+		node.Do(func() { getFabric(node).SetDiskLow(true) })
+	}
+	c.RunFor(time.Minute)
+	require.NotZero(t, c.countSpooledObjects())
+	c.RunFor(longOutage)
+	require.Zero(t, c.countSpooledObjects())
+}

@@ -25,12 +25,42 @@ func (c *cluster) checkRestorable(timeMs int64) error {
 	return nil
 }
 
-func TestDeletionDuringAnOutageOfTheArchiveCanBeUndone(t *testing.T) {
+func TestDeletionDuringAnOutageOutlastsTheLossOfTheOwner(t *testing.T) {
 	c := newSlowlyArchivingCluster(t)
 	beforeMs := c.deleteInOutage()
+	for _, node := range c.getSiteNodes(0) {
+		node.Crash()
+	}
 	c.Objects.Faults.Lost = 0
-	c.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
+	c.RunFor(30 * time.Second)
+	var err error
+	if failures := startCluster(t).restoreArchive(c.Objects, beforeMs, ""); len(failures) > 0 {
+		err = errors.New(failures[0])
+	}
+	knownbug.ExpectFailure(t, err)
+}
+
+func TestRestoreFailsAtTheTimeOfADiscardedEditThatWasNeverUploaded(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	c.appendEdits(0, 1, "a")
+	c.flushArchive()
+	c.RunFor(time.Second)
+	holders := c.listHolders()
+	survivor := holders[(slices.Index(holders, c.findLastOwner())+1)%len(holders)]
+	lost := slices.DeleteFunc(holders, func(node *world.Node) bool { return node == survivor })
+	survivor.Crash()
+	c.appendEdits(0, 2, "discarded")
+	beforeMs := c.markTime()
+	for _, node := range lost {
+		node.Crash()
+	}
+	survivor.Start()
+	c.reviveDocument(lost)
+	var err error
+	if next := startCluster(t); len(next.restoreArchive(c.Objects, beforeMs, "")) == 0 {
+		err = fmt.Errorf("the restore has succeeded with the edits %q, expected two or a failure", next.readEdits(0, 0))
+	}
+	knownbug.ExpectFailure(t, err)
 }
 
 func TestLowDiskDuringALongOutageOfTheArchiveLosesNoVersion(t *testing.T) {
@@ -94,15 +124,6 @@ func TestRepeatedRestoreUnderItsOwnPrefixRestoresNoCopy(t *testing.T) {
 	var err error
 	if c.Submit(c.Nodes()[0], "team/restored/team/restored/team/notes", &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}}).Error == nil {
 		err = errors.New("the second restore has copied the result of the first")
-	}
-	knownbug.ExpectFailure(t, err)
-}
-
-func TestRestoreOfAnExpiredHistoryFailsIfItsSurvivorHadNoMark(t *testing.T) {
-	c, beforeMs := expireDiscardedEdit(t, false)
-	var err error
-	if next := startCluster(t); len(next.restoreArchive(c.Objects, beforeMs, "")) == 0 {
-		err = fmt.Errorf("the restore has succeeded with the edits %q, expected three or a failure", next.readEdits(0, 0))
 	}
 	knownbug.ExpectFailure(t, err)
 }

@@ -34,10 +34,9 @@ type modelState struct {
 	snapshot    string
 	// edits has an element for each seq. Those that a copy lacks are empty.
 	edits []string
-	// isAmbiguous is set between a revival that has discarded archived changes and the next change.
+	// isAmbiguous is set between the last change that survives a revival and the next change, if the revival has discarded archived
+	// changes or precedes the first upload.
 	isAmbiguous bool
-	// isDiscarded is set if a revival has discarded the last edit.
-	isDiscarded bool
 }
 
 func (s modelState) listContents() []string {
@@ -210,8 +209,10 @@ func (m *archiveModel) revive() {
 		survivor.Crash()
 		m.appendEdit()
 		m.flush()
-		m.states[len(m.states)-1].isAmbiguous, m.states[len(m.states)-1].isDiscarded = true, true
+		m.states[len(m.states)-1].isAmbiguous = true
 		defer m.addState(state)
+	} else if len(listDocumentKeys(m.Objects)) == 0 {
+		m.states[len(m.states)-1].isAmbiguous = true
 	}
 	for _, node := range lost {
 		node.Crash()
@@ -320,10 +321,7 @@ func (m *archiveModel) checkVersion(store *world.ObjectStore, head *wire.History
 func (m *archiveModel) checkRestore(store *world.ObjectStore, state modelState, isDamaged bool) {
 	actual, failure := m.restoreContents(store, state.timeMs)
 	if failure == "" {
-		// TestRestoreOfAnExpiredHistoryFailsIfItsSurvivorHadNoMark shows this known bug.
-		expected := state.listContents()
-		isRevivedState := state.isDiscarded && !m.isRetained(state.timeMs) && slices.Equal(expected[:len(expected)-1], actual)
-		require.True(m.t, slices.Equal(expected, actual) || isRevivedState, "expected %.8q, actual %.8q", state.listContents(), actual)
+		require.True(m.t, slices.Equal(state.listContents(), actual), "expected %.8q, actual %.8q", state.listContents(), actual)
 	} else if !isDamaged && m.isRetained(state.timeMs) && (!state.isAmbiguous || !strings.Contains(failure, "a revival has discarded")) {
 		require.Fail(m.t, failure, "at %d, expected %.8q", state.timeMs, state.listContents())
 	}

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// termGap is added to the highest known term. The lost replicas were a quorum, so they may have used
-	// higher ones.
-	termGap = 1000
 	// serviceTimeout is how long a revival waits for the repair that lets the group serve again. Concurrent revivals share
 	// the nodes' repair capacity, so it starts again whenever another revived group begins to serve.
 	serviceTimeout = time.Minute
@@ -89,7 +86,7 @@ func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis,
 	request := &wire.Revive{
 		GroupId: i.newest.Configuration.GroupId, Generation: i.Directory.GetNextGeneration(i.key, i.newest), ReplicaId: survivor.member.ReplicaId,
 		LastTerm: survivor.report.LastTerm, LastIndex: survivor.report.LastIndex,
-		Term: max(i.newest.Epoch, lowerBound) + termGap, NextReplicaId: lowerBound,
+		Term: max(i.newest.Epoch, lowerBound) + location.RevivalTermGap, NextReplicaId: lowerBound,
 	}
 	if diagnosis.UnsignedOrder = i.attachOrder(request); diagnosis.UnsignedOrder != nil {
 		diagnosis.ClusterId = i.Membership.ClusterID()
@@ -98,7 +95,7 @@ func (i *inspection) reviveSurvivor(survivor *answer, diagnosis *wire.Diagnosis,
 	}
 	i.Directory.SetRevivalLineage(i.key, i.newest.Configuration, request)
 	for _, known := range i.answers {
-		request.Term = max(request.Term, known.report.GetTerm()+termGap)
+		request.Term = max(request.Term, known.report.GetTerm()+location.RevivalTermGap)
 		if known.report.GetStatus() == wire.ReplicaStatus_REPLICA_STATUS_LOST && !known.report.Quarantined &&
 			location.IsVoter(known.member) && !i.Membership.IsLost(known.member.Node) {
 			i.Placer.MarkEmptied(known.member.Node)
