@@ -50,6 +50,30 @@ func TestOwnerLimitsAFloodThroughAnotherNodeOfItsSite(t *testing.T) {
 	require.NoError(t, s.checkFlood(nodes[0], nodes[1:], 3, 9000))
 }
 
+func TestOwnerLimitsAFloodWhileAFollowerFlaps(t *testing.T) {
+	for _, cpuSlowdown := range []float64{3, 10} {
+		t.Run(fmt.Sprint(cpuSlowdown), func(t *testing.T) {
+			const outageDuration, flapInterval = 1500 * time.Millisecond, 2 * time.Second
+			s, outageCount := newScript(t), 0
+			owner, follower := s.getNode("A"), s.getNode("C")
+			var flap func()
+			flap = func() {
+				heal := s.Isolate(follower).Heal
+				s.AfterFunc(outageDuration, func() {
+					if !getFabric(owner).Links().GetPeer(follower.Self).IsAvailable() {
+						outageCount++
+					}
+					heal()
+				})
+				s.AfterFunc(flapInterval, flap)
+			}
+			flap()
+			require.NoError(t, s.checkFlood(owner, s.getNodes("DEF"), cpuSlowdown, 1000))
+			require.GreaterOrEqual(t, outageCount, 4, "outages that the owner has noticed")
+		})
+	}
+}
+
 func checkFloodedOwner(t *testing.T, cpuSlowdown float64, requestsPerSite int) error {
 	s := newScript(t)
 	return s.checkFlood(s.getNode("A"), s.getNodes("DEF"), cpuSlowdown, requestsPerSite)

@@ -78,6 +78,8 @@ type Controller struct {
 	// refusedTenants has those whose work of a class waits for MaxDelay.
 	refusedTenants    map[tenantClass]struct{}
 	shareRefusalCount uint64
+	// shareWaitEndsAt is maxShareDebt after a tenant's work last had a wait of maxCountedShareWait.
+	shareWaitEndsAt time.Duration
 }
 
 // New returns an idle controller with no limit on memory.

@@ -10,6 +10,9 @@ const (
 	idleDelay = 2 * time.Millisecond
 	// averagingPeriod is the time constant of meanDelay.
 	averagingPeriod = 500 * time.Millisecond
+	// maxCountedShareWait is how much of a tenant's wait for its share counts as the delay of the classes from Repair on. These
+	// thus yield to every client, but a lasting flood still leaves repairs a twentieth of a core.
+	maxCountedShareWait = 10 * time.Millisecond
 )
 
 // meanDelay averages the delay of edits over time and not over turns, because a long stall delays more
@@ -70,6 +73,9 @@ func (c *Controller) getWait(class Class, now time.Duration) time.Duration {
 
 func (c *Controller) getDelay(class Class, now time.Duration) time.Duration {
 	delay := c.meanDelay.getValue(now)
+	if class >= Repair && now < c.shareWaitEndsAt {
+		delay = max(delay, maxCountedShareWait)
+	}
 	for other := range class + 1 {
 		delay = max(delay, c.getWait(other, now), c.clientDelays[other])
 	}

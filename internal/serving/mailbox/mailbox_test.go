@@ -147,3 +147,20 @@ func TestBroadcastWaitsForTheShareOfItsTenant(t *testing.T) {
 	other.Broadcast(&wire.Broadcast{Data: []byte("other")})
 	f.requireCalls(0, "broadcast other")
 }
+
+func TestOpenOfAnEditorCostsNoMoreThanThatOfAViewer(t *testing.T) {
+	const tenant admission.Tenant = 1
+	countOpensInOneTurn := func(isEditor bool) int {
+		f := newFixture(t)
+		f.mailbox.Admission.AwaitShare(tenant, admission.Read, 0, func() {})
+		for range 100 {
+			f.mailbox.Open(service.OpenOptions{Tenant: tenant, Editor: isEditor}, f)
+		}
+		f.requireCalls(0)
+		f.now += time.Millisecond
+		f.mailbox.Admission.RunTurn(func() {})
+		return len(f.calls)
+	}
+	require.Equal(t, 40, countOpensInOneTurn(false))
+	require.Equal(t, 40, countOpensInOneTurn(true))
+}
