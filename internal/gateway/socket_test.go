@@ -189,7 +189,11 @@ func TestOneTurnIsOneWriteAndBlockedLoopWithholdsPongs(t *testing.T) {
 
 func TestClientThatUsesTheShortKeepaliveGetsHeartbeats(t *testing.T) {
 	t.Parallel()
-	s := startGateway(t, gateway.Config{}).dialSocket()
+	f := startGateway(t, gateway.Config{})
+	for range 100 {
+		f.dialSocket()
+	}
+	s := f.dialSocket()
 	s.sendMessages(`ping {nonce: 1}`)
 	keepaliveMs := s.readMessage().GetPong().GetKeepaliveMs()
 	time.Sleep(time.Duration(keepaliveMs) * time.Millisecond)
@@ -198,6 +202,7 @@ func TestClientThatUsesTheShortKeepaliveGetsHeartbeats(t *testing.T) {
 	heartbeat := s.readMessage().GetPong()
 	require.EqualValues(t, 1<<31-1, heartbeat.GetNonce())
 	require.Equal(t, keepaliveMs, heartbeat.GetKeepaliveMs())
+	require.EqualValues(t, 202, heartbeat.GetReconnectSpreadMs(), "it replaces that of the last Pong")
 }
 
 func TestPongOfACrowdedNodeSpreadsTheReconnects(t *testing.T) {
@@ -210,7 +215,7 @@ func TestPongOfACrowdedNodeSpreadsTheReconnects(t *testing.T) {
 		f.dialSocket()
 	}
 	s.sendMessages(`ping {nonce: 2}`)
-	require.EqualValues(t, 101, s.readMessage().GetPong().GetReconnectSpreadMs())
+	require.EqualValues(t, 202, s.readMessage().GetPong().GetReconnectSpreadMs())
 }
 
 func TestExpiredTokenEndsOpenSession(t *testing.T) {

@@ -8,7 +8,9 @@ import (
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/gateway/capacity/capacitytest"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 const standbyForParis = `standby {site: "paris" node: "paris-1"}`
@@ -48,6 +50,20 @@ func TestStandbyThatAsksDuringAFailureIsWarnedAtOnce(t *testing.T) {
 	require.Equal(t, protocol.StandbyWarning_STANDBY_WARNING_FAILED, s.readMessage().GetStandbyWarning())
 	s.sendMessages(`primary_silence_ms: 0`)
 	require.Equal(t, protocol.StandbyWarning_STANDBY_WARNING_FAILED, s.readMessage().GetStandbyWarning())
+}
+
+func TestBusyNodeTakesAndKeepsAStandby(t *testing.T) {
+	t.Parallel()
+	loop := capacitytest.NewLoop()
+	s := startGateway(t, gateway.Config{Watcher: idleWatcher{}, Gate: loop.Gate}).dialSocket()
+	defer loop.Stall(admission.BusyDelay)()
+	s.sendMessages(standbyForParis)
+	for range 2 {
+		s.sendMessages(`ping {nonce: 1}`)
+		require.NotNil(t, s.readMessage().GetPong())
+	}
+	s.sendMessages(`standby {}`)
+	require.NotNil(t, s.readMessage().GetBusy())
 }
 
 func TestStandbyKeepsNoOtherClientOut(t *testing.T) {

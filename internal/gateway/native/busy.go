@@ -28,15 +28,14 @@ const (
 	minMultiplexedCount  = 5
 	busyRequestCount     = 4096
 	minRequestShareCount = 4
-	// reconnectCost is the CPU time of a handshake, an open and an election. Below minReconnectSpread, the order does not matter.
-	reconnectCost                          = time.Millisecond
+	// reconnectInterval is twice the CPU time of a handshake, an open and an election, so that a crowd takes half a core of
+	// the node that serves it next. Below minReconnectSpread, the order does not matter.
+	reconnectInterval                      = 2 * time.Millisecond
 	minReconnectSpread, maxReconnectSpread = 100 * time.Millisecond, 8 * time.Second
 )
 
-// idleHeartbeat has a nonce that no library's Ping reaches. With 0, a client would assume that a transfer is in progress.
-var idleHeartbeat = protocol.AppendToFrame(nil, &protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{
-	Pong: &protocol.Pong{Nonce: math.MaxInt32, KeepaliveMs: uint32(capacity.ShortKeepalive.Milliseconds())},
-}})
+// heartbeatNonce is one that no library's Ping reaches. With 0, a client would assume that a transfer is in progress.
+const heartbeatNonce = math.MaxInt32
 
 // busyState is what a connection has told its client of the node's load. None of it uses the event loop.
 type busyState struct {
@@ -67,8 +66,12 @@ func (c *connection) handleLoad() {
 	if isBusy || time.Since(c.spill.connectedAt) < newClientPeriod {
 		c.spillClient()
 	}
-	if isBusy {
+	// A notice would end a standby, and its client would then need a handshake.
+	if isBusy && (!c.isStandby || c.lastID > 0) {
 		c.startNotices()
+	}
+	if c.lastID == 0 && c.primary == nil {
+		c.socket.RecordClass(admission.Read)
 	}
 	if c.socket.HasBufferedInput() {
 		return
@@ -140,30 +143,38 @@ func (c *connection) SendHeartbeat() bool {
 	if c.socket.Context().Err() != nil || c.config.CheckHealth() != nil || c.config.Gate.IsBusy() {
 		return false
 	}
-	c.socket.Enqueue(idleHeartbeat)
-	c.socket.FlushUnlessHung()
+	pong := c.newPong(heartbeatNonce)
+	pong.KeepaliveMs = uint32(capacity.ShortKeepalive.Milliseconds())
+	c.sendPong(pong)
 	return true
+}
+
+// newPong sets the spread of reconnects, which a client replaces with that of each Pong.
+func (c *connection) newPong(nonce uint32) *protocol.Pong {
+	pong := &protocol.Pong{Nonce: nonce}
+	if spread := time.Duration(c.config.Hub.Statistics().ConnectionCount) * reconnectInterval; spread > minReconnectSpread {
+		pong.ReconnectSpreadMs = new(uint32(min(spread, maxReconnectSpread).Milliseconds()))
+	}
+	return pong
+}
+
+func (c *connection) sendPong(pong *protocol.Pong) {
+	c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: pong}})
+	c.socket.FlushUnlessHung()
 }
 
 func (c *connection) handlePing(nonce uint32) {
 	if c.closeIfUnhealthy() {
 		return
 	}
-	pong, isBusy := &protocol.Pong{Nonce: nonce}, c.config.Gate.IsBusy()
+	pong, isBusy := c.newPong(nonce), c.config.Gate.IsBusy()
 	if !isBusy {
 		pong.KeepaliveMs = uint32(c.keepalives.HandlePing(c, &c.busy.keepalive, c.busy.editedAt).Milliseconds())
 	}
-	if spread := time.Duration(c.config.Hub.Statistics().ConnectionCount) * reconnectCost; spread > minReconnectSpread {
-		pong.ReconnectSpreadMs = new(uint32(min(spread, maxReconnectSpread).Milliseconds()))
-	}
-	sendPong := func() {
-		c.enqueueMessage(&protocol.ServerMessage{Body: &protocol.ServerMessage_Pong{Pong: pong}})
-		c.socket.FlushUnlessHung()
-	}
 	isWaiting := c.busy.awaitedCount.Load() > 0 && isBusy
 	if delay := c.busy.pongs.ChooseDelay(time.Since(c.startedAt), isWaiting); delay > 0 {
-		time.AfterFunc(delay, sendPong)
+		time.AfterFunc(delay, func() { c.sendPong(pong) })
 	} else {
-		sendPong()
+		c.sendPong(pong)
 	}
 }

@@ -32,6 +32,8 @@ type connection struct {
 	hasTenant bool
 	// primary is the node for which the connection is or was a standby, or nil. The reader owns it.
 	primary *primaryNode
+	// isStandby is set from a Standby that names a node until an empty one. The reader owns it.
+	isStandby bool
 
 	// mutex guards sessions and orders calls to the Service. Those may block, so the event loop
 	// never takes it.

@@ -18,6 +18,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/pagememo"
 	"github.com/bivane/fabric/internal/gateway/problem"
 	"github.com/bivane/fabric/internal/gateway/socket"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -131,6 +132,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
+	// The first frame, and any frame of a standby, may bring the edits of a typist that has failed over. An Open without
+	// edits then waits in the mailbox, where a later edit can take it along.
+	c.socket.RecordClass(admission.Edit)
 	defer c.socket.Serve(c)
 	if c.closeIfUnhealthy() {
 		return

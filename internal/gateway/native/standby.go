@@ -57,9 +57,9 @@ func (s *standbySet) listConnections(primary primaryNode) map[*connection]time.T
 	return nil
 }
 
+// hasStandbyCapacity ignores the node's delay: the handshake is paid for, and a refused client would repeat it.
 func (h *Handler) hasStandbyCapacity() bool {
-	gate := h.config.Gate
-	return h.config.Watcher != nil && h.config.Hub.GetOccupancy() < maxStandbyOccupancy && !gate.IsBusy() && !h.isShortOfMemory()
+	return h.config.Watcher != nil && h.config.Hub.GetOccupancy() < maxStandbyOccupancy && !h.isShortOfMemory()
 }
 
 func (h *Handler) isShortOfMemory() bool { return h.config.Gate.GetFreeBytes(admission.Background) < 0 }
@@ -73,6 +73,7 @@ func (c *connection) handleStandby(standby *protocol.Standby) error {
 	switch {
 	case primary == primaryNode{}:
 		c.endStandby()
+		c.isStandby = false
 		return nil
 	case c.primary != nil:
 		return newViolation("the connection has already been a standby for node %q", c.primary.name)
@@ -81,7 +82,7 @@ func (c *connection) handleStandby(standby *protocol.Standby) error {
 	case !c.hasStandbyCapacity():
 		return newStandbyRefusal()
 	}
-	c.primary = &primary
+	c.primary, c.isStandby = &primary, true
 	s := &c.standbys
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -78,3 +78,6 @@ func RecordClass(r *http.Request, class admission.Class) {
 
 // RecordClass makes class, which is that of the last request, the priority of the next input.
 func (c *Conn) RecordClass(class admission.Class) { c.output.isEditing.Store(class == admission.Edit) }
+
+// GetClass returns the priority of the next input.
+func (c *Conn) GetClass() admission.Class { return c.output.getClass() }

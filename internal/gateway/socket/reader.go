@@ -89,7 +89,7 @@ func (c *Conn) handleInput(mayHaveEnded bool) {
 	c.reader.hasEvent.Store(true)
 	if c.reader.isIdle.CompareAndSwap(true, false) {
 		c.reader.scheduledAt = now
-		c.hub.gate.ScheduleRead(c.output.getClass(), c.reader.run)
+		c.hub.gate.ScheduleRead(c.GetClass(), c.reader.run)
 	} else if waiter := c.reader.waiter.Swap(nil); waiter != nil {
 		close(*waiter)
 	}
