@@ -13,9 +13,6 @@ import (
 const (
 	// maxCandidateSites bounds the sites that one race dials.
 	maxCandidateSites = 16
-	// A Client that awaits no answer delays its reconnect by up to Pong.reconnect_spread_ms, or by 1/activeSpreadDivisor of that
-	// within quietPeriod of an edit.
-	quietPeriod, activeSpreadDivisor = 10 * time.Second, 16
 	// stableLifetime is the age from which the failure of a connection adds no backoff.
 	stableLifetime = 2 * time.Second
 	// maxUnstableCount connections in a row may fail younger than that before the backoff starts.
@@ -39,6 +36,8 @@ type failover struct {
 	lastDialError error
 	// editedAt is when the Client last had an edit, an ack or a broadcast.
 	editedAt time.Duration
+	// crowdSettledAt ends the time after the failure of a crowded node in which the Client dials only what it needs.
+	crowdSettledAt time.Duration
 	// hasFailed is set once a connection has failed.
 	hasFailed bool
 	// hasLastFailed says that the last connection has failed. It is false after a return to a nearer site.
@@ -149,10 +148,7 @@ func (c *Client) failConnection(conn *connection, cause error) {
 	if c.connection != conn {
 		return
 	}
-	idle := conn.awaitedCount == 0
-	for _, session := range conn.sessions {
-		idle = idle && len(session.queue.edits) == 0
-	}
+	idle := conn.isIdle()
 	conn.wasIdle = idle
 	c.dropConnection(cause)
 	code := GetErrorCode(cause)
@@ -160,6 +156,9 @@ func (c *Client) failConnection(conn *connection, cause error) {
 		c.suspectSite(conn)
 	} else {
 		c.stopStandby() // The node has sent the Client away, and the others of its site probably work.
+	}
+	if c.standby != nil {
+		c.standby.isYielding = idle && conn.isCrowded()
 	}
 	if c.reviewStandby(c.standby) {
 		return
@@ -178,9 +177,9 @@ func (c *Client) failConnection(conn *connection, cause error) {
 	if c.unstableCount > maxUnstableCount {
 		next.delay = getBackoff(c.unstableCount - maxUnstableCount)
 	} else if idle {
-		next.delay, next.urgent = rand.N(conn.reconnectSpread+1), make(chan struct{}, 1)
-		if next.isYielding = readClock()-c.editedAt >= quietPeriod; !next.isYielding {
-			next.delay /= activeSpreadDivisor
+		next.delay, next.urgent = c.drawReconnectDelay(conn), make(chan struct{}, 1)
+		if conn.isCrowded() {
+			next.hedgeHold = conn.reconnectSpread / hedgeHoldDivisor
 		}
 	}
 	if delay := getOverloadDelay(cause); delay > 0 {
@@ -228,6 +227,7 @@ func (c *Client) getSuspectedSite() string {
 // expediteReconnect ends the delay of an idle Client, because something now waits for the connection.
 func (c *Client) expediteReconnect() {
 	if c.race != nil {
+		c.race.isExpedited.Store(true)
 		signalWithoutBlocking(c.race.urgent)
 	}
 }
@@ -268,11 +268,13 @@ func (c *Client) seekNearerSite() {
 	var candidates []candidate
 	var avoidedUntil time.Duration
 	nearerCount := max(0, c.findSite(c.connection))
-	for _, site := range c.sites[:min(nearerCount, maxNearerSites)] {
+	for index, site := range c.sites[:min(nearerCount, maxNearerSites)] {
 		// The sites behind one that has sent the Client away wait too, or its clients would gather at the first of them.
 		avoidedUntil = max(avoidedUntil, c.avoidedUntil[site.Name])
 		nearer := c.newCandidate(site)
-		nearer.retryAt = avoidedUntil
+		if nearer.retryAt = avoidedUntil; index > 0 {
+			nearer.retryAt = max(avoidedUntil, c.crowdSettledAt)
+		}
 		candidates = append(candidates, nearer)
 	}
 	candidates = append(candidates, c.listDocumentCandidates()...)
@@ -297,6 +299,9 @@ func (c *Client) dropConnection(cause error) {
 	c.connection, c.connected = nil, make(chan struct{})
 	c.hasLastFailed = !errors.Is(cause, errNearerSite)
 	c.hasFailed = c.hasFailed || c.hasLastFailed
+	if c.hasLastFailed && conn.isCrowded() {
+		c.crowdSettledAt = readClock() + addJitter(crowdSettlingPeriod)
+	}
 	conn.close(cause)
 	conn.timer.Stop()
 	for _, session := range conn.sessions {

@@ -74,7 +74,7 @@ func (c *Client) retryPreferredSite(ctx context.Context, r *race) {
 	}
 	for count := 0; waitFor(ctx, max(interval/4, interval-r.preferred.getIdleDuration()), nil) && !r.preferred.hasAnswered.Load(); {
 		idleDuration := r.preferred.getIdleDuration()
-		isUrgent := count < maxFirstRetryCount || r.preference.rtt > 0 && c.isAwaitingConnection()
+		isUrgent := !r.isYielding() && (count < maxFirstRetryCount || r.preference.rtt > 0 && c.isAwaitingConnection())
 		if idleDuration < interval || !isUrgent && idleDuration < maxBackoff || !retryBudget.TryAcquire(1) {
 			continue
 		}
@@ -89,12 +89,7 @@ func (c *Client) retryPreferredSite(ctx context.Context, r *race) {
 func (c *Client) isAwaitingConnection() bool {
 	c.mutex.Lock()
 	defer c.unlock()
-	for session := range c.sessions {
-		if len(session.queue.edits) > 0 {
-			return true
-		}
-	}
-	return c.waiterCount > 0 || c.connectionWaiterCount.Load() > 0
+	return c.hasQueuedEdits() || c.waiterCount > 0 || c.connectionWaiterCount.Load() > 0
 }
 
 func (c *Client) dialPreferredSite(ctx context.Context, r *race, timeout time.Duration) {

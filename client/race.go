@@ -60,8 +60,8 @@ type racePlan struct {
 	// delay precedes the first attempt, unless urgent is signalled.
 	delay  time.Duration
 	urgent chan struct{}
-	// isYielding is set if delay lets the other clients of a crowded node go first.
-	isYielding bool
+	// hedgeHold is how long after delay only a failure starts a further attempt, unless something waits for the connection.
+	hedgeHold time.Duration
 	// probeInterval is set if the Client has a working connection. It separates the passes over the
 	// candidates, which are then not hedged and must answer within probeTimeout.
 	probeInterval time.Duration
@@ -75,11 +75,14 @@ type race struct {
 	query     string
 	cancel    context.CancelFunc
 	preferred preferredAttempts
+	// isExpedited is set once something waits for the connection.
+	isExpedited atomic.Bool
 
 	// The goroutine of runRace owns the remaining fields.
 	failures     chan failedAttempt
 	dialingCount int
 	timeout      time.Duration
+	hedgesFrom   time.Duration
 }
 
 type failedAttempt struct {
@@ -154,6 +157,7 @@ func (c *Client) runRace(ctx context.Context, r *race) {
 		}
 		if round == 0 {
 			c.consultStandby(ctx, r)
+			r.hedgesFrom = readClock() + r.hedgeHold
 		}
 		if round == 0 && r.preference != nil {
 			go c.retryPreferredSite(ctx, r)
@@ -163,7 +167,7 @@ func (c *Client) runRace(ctx context.Context, r *race) {
 			for !c.startAttempt(ctx, r, &candidates[index]) && ctx.Err() == nil {
 				r.waitForFailure(ctx, addJitter(nextHedgeDelay))
 			}
-			if (round > 0 || index+1 >= r.firstCount) && !r.waitForFailure(ctx, nextHedgeDelay) {
+			if (round > 0 || index+1 >= r.firstCount) && !r.waitToHedge(ctx, nextHedgeDelay) {
 				nextHedgeDelay = min(nextHedgeDelay*3/2, maxBackoff)
 			}
 		}
@@ -184,6 +188,19 @@ func (r *race) getUrgentSignal(round int) <-chan struct{} {
 		return nil
 	}
 	return r.urgent
+}
+
+// isYielding reports whether the race is that of a crowd's Client, and nothing waits for it yet.
+func (r *race) isYielding() bool { return r.hedgeHold > 0 && !r.isExpedited.Load() }
+
+// waitToHedge is waitForFailure that repeats timeout during hedgeHold.
+func (r *race) waitToHedge(ctx context.Context, timeout time.Duration) (hasFailure bool) {
+	for !r.waitForFailure(ctx, timeout) {
+		if readClock() >= r.hedgesFrom || !r.isYielding() || ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // waitForFailure reports whether an attempt failed within timeout.
@@ -207,7 +224,8 @@ func (c *Client) startAttempt(ctx context.Context, r *race, next *candidate) boo
 	if next.dialing || len(next.urls) == 0 || readClock() < next.retryAt {
 		return true
 	}
-	usesSharedBudget := r.dialingCount >= max(ownDialCount, r.firstCount) || r.dialingCount > 0 && processDialCount.Load() >= maxUncrowdedDialCount
+	isProcessCrowded := processDialCount.Load() >= maxUncrowdedDialCount
+	usesSharedBudget := r.dialingCount >= max(ownDialCount, r.firstCount) || r.dialingCount > 0 && isProcessCrowded && !c.isFailingOverWithEdits()
 	if r.dialingCount > 0 && r.probeInterval > 0 || usesSharedBudget && !hedgeBudget.TryAcquire(1) {
 		return false
 	}

@@ -26,19 +26,19 @@ func startScriptedClient(t *testing.T) (*client.Client, chan *scriptedConn) {
 	return startScriptedClientWithConfig(t, client.Config{})
 }
 
-// startScriptedClientWithConfig takes the Token of config.
+// startScriptedClientWithConfig sets the Dial of config, and its Sites if it has none.
 func startScriptedClientWithConfig(t *testing.T, config client.Config) (*client.Client, chan *scriptedConn) {
 	dials := make(chan *scriptedConn, 100)
-	c, err := client.New(client.Config{
-		Sites: []client.Site{{Name: "paris", URLs: []string{"http://paris"}}, {Name: "london", URLs: []string{"http://london"}}},
-		Token: config.Token,
-		Dial: func(_ context.Context, _, address string) (net.Conn, error) {
-			clientEnd, nodeEnd := net.Pipe()
-			conn := &scriptedConn{nodeEnd, address, make(chan *protocol.ClientMessage, 1000)}
-			go serveWebSocket(nodeEnd, func(string) { dials <- conn }, func(message *protocol.ClientMessage) { conn.received <- message })
-			return clientEnd, nil
-		},
-	})
+	if config.Sites == nil {
+		config.Sites = []client.Site{{Name: "paris", URLs: []string{"http://paris"}}, {Name: "london", URLs: []string{"http://london"}}}
+	}
+	config.Dial = func(_ context.Context, _, address string) (net.Conn, error) {
+		clientEnd, nodeEnd := net.Pipe()
+		conn := &scriptedConn{nodeEnd, address, make(chan *protocol.ClientMessage, 1000)}
+		go serveWebSocket(nodeEnd, func(string) { dials <- conn }, func(message *protocol.ClientMessage) { conn.received <- message })
+		return clientEnd, nil
+	}
+	c, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
 	return c, dials

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/bivane/fabric/client/internal/standby"
@@ -36,6 +37,8 @@ type standbyKeeper struct {
 	cancel context.CancelFunc
 	// failedUntil is the end of the last warning that primary's node has failed.
 	failedUntil time.Duration
+	// isYielding is set from the loss of a crowded primary until the Client's reconnect delay has ended.
+	isYielding bool
 	// cancelWait, unless it is nil, is called for each Pong of spare.
 	cancelWait context.CancelFunc
 }
@@ -95,7 +98,8 @@ func (c *Client) keepStandby(ctx context.Context, k *standbyKeeper, delay time.D
 func (c *Client) mustDelayStandby(k *standbyKeeper) bool {
 	c.mutex.Lock()
 	defer c.unlock()
-	return processDialCount.Load() >= maxDialCountForStandby || k.primary.delaysPings()
+	isDisplacedWithCrowd := readClock() < c.crowdSettledAt && c.findSite(k.primary) > 0
+	return processDialCount.Load() >= maxDialCountForStandby || k.primary.delaysPings() || isDisplacedWithCrowd
 }
 
 func (c *Client) dialStandby(ctx context.Context, k *standbyKeeper, failureCount int) (*connection, error) {
@@ -210,6 +214,9 @@ func (c *Client) requestWarning() (answered <-chan struct{}, timeout time.Durati
 	if c.connection != nil || k == nil || k.spare == nil || k.spare.ctx.Err() != nil {
 		return nil, 0
 	}
+	if k.isYielding = false; c.reviewStandby(k) {
+		return nil, 0
+	}
 	k.spare.sendMessage(&protocol.ClientMessage{Body: &protocol.ClientMessage_PrimarySilenceMs{}})
 	k.spare.sendPing()
 	ctx, cancel := context.WithCancel(k.spare.ctx)
@@ -281,8 +288,18 @@ func (c *Client) reviewStandby(k *standbyKeeper) (isAdopted bool) {
 		c.runAfter(convertMilliseconds(delayMs), func() { c.reviewStandby(k) })
 		return false
 	}
-	c.suspectSite(conn)
-	c.dropConnection(errSilent)
+	if k.isYielding {
+		k.failedUntil = math.MaxInt64 // Asking again would double the frames of the crowd.
+		return false
+	}
+	if c.connection == conn {
+		if conn.isIdle() && conn.isCrowded() {
+			c.failConnection(conn, errSilent)
+			return false
+		}
+		c.suspectSite(conn)
+		c.dropConnection(errSilent)
+	}
 	k.spare.sendStandby(&protocol.Standby{})
 	c.adoptConnection(k.spare, nil)
 	return true

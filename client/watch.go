@@ -59,11 +59,6 @@ func (c *Client) ReportIsolation(baseURL string) {
 // site and its failover. A Client with seeds first finds its nearest site, unless the seed is near.
 func (c *Client) WatchNode(ctx context.Context) (baseURL string, connected context.Context, err error) {
 	for {
-		c.mutex.Lock()
-		if c.race != nil && !c.race.isYielding {
-			c.expediteReconnect()
-		}
-		c.unlock()
 		conn, err := c.waitForConnection(ctx)
 		if err != nil {
 			return "", nil, err

@@ -15,8 +15,10 @@ const REQUEST_POLL_INTERVAL_MS = 10;
 const MAX_REQUEST_WAIT_MS = 2000;
 /** By this age of a connection, the sessions have sent what they had pending. */
 const MIN_CATCH_UP_MS = 1000;
-/** A client that has had no edit for this long uses Pong.reconnectSpreadMs. */
+/** A client that has had no edit for this long uses all of Pong.reconnectSpreadMs. */
 const QUIET_PERIOD_MS = 10_000;
+/** Up to this spread, the pace of the standby's warnings suffices for the clients of a failed node. */
+const MAX_UNCROWDED_SPREAD_MS = 4000;
 
 /** A ClientMessage without its stream ID. */
 export type Command = Omit<protocol.ClientMessage, "id">;
@@ -165,9 +167,14 @@ export class Connection {
     return performance.now() - this.editedAt < periodMs;
   }
 
-  /** Returns the longest time for which the client lets the others of a crowded node reconnect first. That is 0 after a recent edit. */
+  /** Returns the longest time for which the client lets the others of its node reconnect first. It grows with the age of the last edit. */
   getYieldMs(): number {
-    return this.hasEditWithin(QUIET_PERIOD_MS) ? 0 : this.reconnectSpreadMs;
+    const quietFraction = Math.min(1, (performance.now() - this.editedAt) / QUIET_PERIOD_MS);
+    return quietFraction * this.reconnectSpreadMs;
+  }
+
+  get isCrowded(): boolean {
+    return this.reconnectSpreadMs > MAX_UNCROWDED_SPREAD_MS;
   }
 
   /** Makes the node watch that of `primary`, and pass its warnings to `onWarning`. */

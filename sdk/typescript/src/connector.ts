@@ -1,6 +1,6 @@
 import { createSharedAbortController } from "#platform";
 import { Deferred, raceAbort, runWithSignals, sleep } from "./async.ts";
-import { Backoff } from "./backoff.ts";
+import { addJitter, Backoff, drawSpreadDelayMs } from "./backoff.ts";
 import type { Connection } from "./connection.ts";
 import { DialRace } from "./dial-race.ts";
 import { Locator } from "./discovery/locator.ts";
@@ -10,8 +10,13 @@ import { isPageHidden, watchNetwork } from "./page.ts";
 import type { DialPlan, Site, SiteRanking } from "./sites.ts";
 import { StandbyKeeper } from "./standby.ts";
 
-/** A client with a recent edit divides Pong.reconnectSpreadMs by this. */
-const ACTIVE_SPREAD_DIVISOR = 16;
+/** A crowded node's client that awaits no answer hedges no dial for this part of Pong.reconnectSpreadMs, which leaves the farther sites to typists. */
+const HEDGE_HOLD_FRACTION = 1 / 8;
+/**
+ * For this long to twice that after a crowded node has failed, a client that has had to leave its nearest site dials neither a
+ * standby nor a site in between. Each would cost a handshake for all the crowd, and its return would then discard them.
+ */
+const CROWD_SETTLING_PERIOD_MS = 45_000;
 /** The failure of a connection that has lasted this long adds no backoff. */
 const STABLE_LIFETIME_MS = 2000;
 /** This many connections in a row may fail younger than that before the backoff starts. */
@@ -50,6 +55,7 @@ export class Connector {
   private readonly closeController = createSharedAbortController();
   private lastFailure = { site: "", time: -Infinity };
   private lastSilenceTime = -Infinity;
+  private crowdSettledAt = -Infinity;
   /** Repeated silence indicates a slow link, so it extends the timeout. */
   private timeoutFactor = 1;
 
@@ -144,7 +150,11 @@ export class Connector {
     while (!signal.aborted) {
       const connectedAt = performance.now();
       const standby = new StandbyKeeper(connection, this.ranking, {
-        isNeeded: () => this.keepsStandby && this.editors.size > 0 && !isPageHidden(),
+        isNeeded: () =>
+          this.keepsStandby &&
+          this.editors.size > 0 &&
+          !isPageHidden() &&
+          !this.isDisplacedWithCrowd(connection),
         isAfterFailure,
       });
       let next: Connection | undefined;
@@ -178,6 +188,11 @@ export class Connector {
     else if (failed.wasIdle && !this.isAwaited()) await this.delayIdleReconnect(failed);
     const plan = this.ranking.planFailover(failed, failed.closeReason!.code);
     plan.standbyAnswer = standby.requestWarning();
+    if (standby.successor) return standby.successor;
+    if (failed.wasIdle && failed.isCrowded && !this.isAwaited()) {
+      plan.firstCount = 1;
+      plan.hedgeHoldMs = HEDGE_HOLD_FRACTION * failed.reconnectSpreadMs;
+    }
     // A site that accepts connections and then drops them must not hold the client.
     if (unstableCount > 1) plan.preference = undefined;
     return this.dialWithRetries(plan, signal);
@@ -191,8 +206,13 @@ export class Connector {
 
   private async delayIdleReconnect(failed: Connection): Promise<void> {
     this.idleDelay = new AbortController();
-    const spreadMs = failed.getYieldMs() || failed.reconnectSpreadMs / ACTIVE_SPREAD_DIVISOR;
-    await sleep(Math.random() * spreadMs, this.idleDelay.signal).catch(() => {});
+    await sleep(drawSpreadDelayMs(failed.getYieldMs()), this.idleDelay.signal).catch(() => {});
+  }
+
+  private isDisplacedWithCrowd({ url, hello }: Connection): boolean {
+    return (
+      performance.now() < this.crowdSettledAt && this.ranking.findSiteIndex(url, hello.site) > 0
+    );
   }
 
   /** A change of the network abandons the attempts in progress, and their backoff. */
@@ -249,10 +269,15 @@ export class Connector {
       replaceConnection(this.dialWithRetries({ firstCount: 1 }, connection.signal), reason);
     };
     const isAfterFailure = Number.isFinite(this.lastFailure.time);
-    const { ranking, locator, returnIntervalMs } = this;
+    const { ranking, locator, returnIntervalMs, crowdSettledAt } = this;
     ranking.learnSites(connection);
     replaceConnection(
-      waitForNearerSite(connection, ranking, { locator, returnIntervalMs, isAfterFailure }),
+      waitForNearerSite(connection, ranking, {
+        locator,
+        returnIntervalMs,
+        isAfterFailure,
+        crowdSettledAt,
+      }),
     );
     replaceConnection(waitForAlternativeSite(connection, ranking));
     this.publishConnection(connection);
@@ -285,6 +310,7 @@ export class Connector {
     if (!isRepeated) this.timeoutFactor = 1;
     if (code === "connection_replaced") return;
     this.ranking.recordError(connection.url, error);
+    if (connection.isCrowded) this.crowdSettledAt = now + addJitter(CROWD_SETTLING_PERIOD_MS);
     this.lastFailure = {
       site: ["shutting_down", "overloaded"].includes(code) ? "" : connection.hello.site,
       time: now,

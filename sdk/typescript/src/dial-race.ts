@@ -58,6 +58,7 @@ export class DialRace {
   private preferred = { dialedAt: -Infinity, failed: new Deferred() };
   /** The preferred site has refused an attempt, which shows that the network works. */
   private hasPreferredAnswered = false;
+  private hedgesFrom = -Infinity;
 
   constructor(
     private readonly ranking: SiteRanking,
@@ -87,6 +88,7 @@ export class DialRace {
       if (preference) void this.dialPreferredSite(preference, DIAL_TIMEOUT_MS);
       await raceAbort(standbyAnswer, this.signal);
     }
+    this.hedgesFrom = performance.now() + (this.plan.hedgeHoldMs ?? 0);
     await Promise.all([this.runPasses(), preference && this.retryPreferredSite(preference)]);
   }
 
@@ -120,6 +122,8 @@ export class DialRace {
     let timer: ReturnType<typeof setTimeout> | undefined;
     const scheduleHedge = (delayMs: number) => {
       timer = setTimeout(() => {
+        if (performance.now() < this.hedgesFrom && !this.listener?.isUrgent())
+          return scheduleHedge(delayMs);
         startAttempts(1);
         scheduleHedge(Math.min(HEDGE_DELAY_FACTOR * delayMs, MAX_HEDGE_DELAY_MS));
       }, delayMs);
@@ -188,7 +192,8 @@ export class DialRace {
       await sleep(Math.max(urgentIntervalMs / 8, urgentIntervalMs - getIdleMs() + 2), this.signal);
       if (this.hasPreferredAnswered) return;
       const isUrgent =
-        count < MAX_FIRST_RETRY_COUNT || (preference.site && this.listener?.isUrgent());
+        (count < MAX_FIRST_RETRY_COUNT && !this.plan.hedgeHoldMs) ||
+        (preference.site && this.listener?.isUrgent());
       if (getIdleMs() < (isUrgent ? urgentIntervalMs : IDLE_RETRY_INTERVAL_MS) || retryBudget === 0)
         continue;
       count++;

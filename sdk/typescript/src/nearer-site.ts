@@ -21,6 +21,8 @@ export interface NearerSiteOptions {
   locator?: Locator;
   returnIntervalMs: number;
   isAfterFailure: boolean;
+  /** Until this time, the client tries no other site than its nearest. */
+  crowdSettledAt: number;
 }
 
 /**
@@ -31,7 +33,7 @@ export interface NearerSiteOptions {
 export async function waitForNearerSite(
   current: Connection,
   ranking: SiteRanking,
-  { locator, returnIntervalMs, isAfterFailure }: NearerSiteOptions,
+  { locator, returnIntervalMs, isAfterFailure, crowdSettledAt }: NearerSiteOptions,
 ): Promise<Connection> {
   const intervalMs = Math.min(returnIntervalMs, MAX_RETURN_INTERVAL_MS);
   let fraction = getFirstIntervalFraction(ranking, current.url, isAfterFailure);
@@ -44,7 +46,8 @@ export async function waitForNearerSite(
     await current.waitForTransfers();
     if (hasNetworkChanged ?? locator?.isSearchDue) nearer = await locator?.checkLocation(current);
     if (current.throttle.wasRecentlyBusy) continue;
-    for (const site of listBetterSites(current, ranking)) {
+    const maxCount = performance.now() < crowdSettledAt ? 1 : MAX_PREFERRED_SITE_COUNT;
+    for (const site of listBetterSites(current, ranking, maxCount)) {
       nearer ??= await dialUnlessLoaded(site, ranking, current.signal);
     }
   }
@@ -99,13 +102,13 @@ export async function waitForAlternativeSite(
   throw new Error("no other site is near");
 }
 
-function listBetterSites(current: Connection, ranking: SiteRanking): Site[] {
+function listBetterSites(current: Connection, ranking: SiteRanking, maxCount: number): Site[] {
   const index = ranking.findSiteIndex(current.url, current.hello.site);
   const site = ranking.sites[index];
   if (!site) return [];
   // The sites behind one that has sent the client away wait too, or its clients would gather at the first of them.
   const avoidedIndex = ranking.sites.findIndex((other) => ranking.isAvoided(other));
-  const count = Math.min(index, MAX_PREFERRED_SITE_COUNT, avoidedIndex < 0 ? index : avoidedIndex);
+  const count = Math.min(index, maxCount, avoidedIndex < 0 ? index : avoidedIndex);
   const url = site.urls.length > 1 && ranking.findDocumentUrl(site);
   const documentNodes = url && url !== current.url ? [{ ...site, urls: [url] }] : [];
   return [...ranking.sites.slice(0, count), ...documentNodes];

@@ -44,6 +44,8 @@ export interface DialPlan {
   preference?: Preference;
   /** Until this resolves, only the preferred site is dialled: a crowd's abandoned handshakes would delay the standbys' answers. */
   standbyAnswer?: Promise<void>;
+  /** For this long, only a failure starts a further attempt, unless something waits for the connection. */
+  hedgeHoldMs?: number;
 }
 
 /** Ranks the known nodes by distance and by their recent failures. */

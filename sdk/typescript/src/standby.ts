@@ -2,6 +2,7 @@ import { Deferred, sleep } from "./async.ts";
 import { addJitter } from "./backoff.ts";
 import type { Connection } from "./connection.ts";
 import { dialSite } from "./dialer.ts";
+import { createRetryableError } from "./errors.ts";
 import { selectNodeIndex } from "./node-index.ts";
 import { StandbyWarning } from "./protocol.ts";
 import type { SiteRanking } from "./sites.ts";
@@ -41,6 +42,8 @@ export class StandbyKeeper {
   successor?: Connection;
   private spare?: Connection;
   private failedUntil = -Infinity;
+  /** Until the reconnect delay of an idle client has ended, the standby does not replace a crowded primary. */
+  private hasDelayEnded = false;
   private readonly controller = new AbortController();
 
   constructor(
@@ -72,6 +75,8 @@ export class StandbyKeeper {
    */
   requestWarning(): Promise<void> | undefined {
     const { spare } = this;
+    this.hasDelayEnded = true;
+    this.reviewSpare();
     if (this.successor || !spare || spare.closeReason) return undefined;
     spare.reportPrimarySilence(0);
     const { signal } = this.controller;
@@ -163,11 +168,20 @@ export class StandbyKeeper {
       queueingDelayMs,
     };
     const delayMs = computeTakeoverDelayMs(situation);
-    if (delayMs === 0) {
+    if (delayMs === 0) this.takeOver(spare);
+    else if (delayMs) this.runAfter(delayMs, () => this.reviewSpare());
+  }
+
+  private takeOver(spare: Connection): void {
+    const { primary } = this;
+    if (primary.isCrowded && !primary.closeReason) {
+      // That shows whether it was idle, and reviews the spare again.
+      primary.close(createRetryableError("node_silent", `${primary.url} did not answer a ping`));
+    } else if (primary.isCrowded && primary.wasIdle && !this.hasDelayEnded) {
+      this.failedUntil = Infinity; // Asking again would double the frames of the crowd.
+    } else {
       spare.endStandby();
       this.takeover.resolve((this.successor = spare));
-    } else if (delayMs) {
-      this.runAfter(delayMs, () => this.reviewSpare());
     }
   }
 }
