@@ -32,6 +32,17 @@ A stop now ends the moves. It uses only the steps that any owner may take, so no
 The stop of a node discards the unfinished transfers to it about a second earlier. A stop of all nodes takes up to three more commits for each moving group.
 A group that loses its quorum during a move, because its voters exit before the others get their signal, still needs every member at its next start.
 
+## A stop after a removal
+
+A later independent test removed a lost node of seven, and stopped all others during the repair. With one of them absent, 32 of 44 documents without a replica on either node got `recovery_blocked`, and none if the stop came 20 s later. 0.4.0 has this too.
+A stop ends moves, but starts no repair, so home shards keep their lost voter. Rule 13 counted that voter and the absent one as two that do not confirm the stop.
+
+A home shard now does without one removed voter too. Every way to recover reaches one of the two that confirm. The rule asked for two such witnesses, because one may have an old disk,
+but the removed voter and the copy of the stopped disk already exhaust the fault bound. A voter with an empty disk still counts as unconfirmed. Finishing the repairs of 1,024 shards during the stop was rejected without a build.
+
+In `model/recovery`, the former rule is blocked one step after a removal. The new one holds when the removed voter has taken part in a move (1,131,576 states), when a move follows a resumption without it (2,233,082), and in 300,000 random walks.
+A search with the removal at any point of that move was abandoned at 30 million states, without a violation. The script then read 43 of 43 documents. The fix has no cost.
+
 ## Still open
 
 A home shard of three voters, as with three or four failure domains, waits for all of them. Two rules were tried in `model/recovery`.
@@ -43,10 +54,7 @@ A home shard of three voters, as with three or four failure domains, waits for a
 
 The second would also need the guard of rule 15 for four voters, and a new placement of every home shard.
 
-A later independent test removed a lost node of seven, and stopped all others during the repair. With one of them absent, 32 of 44 documents without a replica on either node got `recovery_blocked`, and none if the stop came 20 s later. 0.4.0 has this too.
-A stop ends moves, but starts no repair, so home shards keep their lost voter. Rule 13 counts that voter and the absent one as two that do not confirm the stop. No fix was tried, because omitting lost voters changes a rule of recovery.
-
 ## Test
 
 `TestStopOfAllNodesEndsTheMoveOfAHomeShard`, `TestStopOfAllNodesEndsTheMoveOfADocument`, `TestStopOfAllNodesAbandonsAMoveThatWaitsForTheHomeShard` and
-`TestStoppingVoterWaitsForTheEndOfAMoveOnlyIfAllVotersAreStopping`. `TestDocumentServesAfterAStopOfFourFailureDomainsWithoutOneNode` and `TestDocumentServesWithoutOneNodeAfterAStopThatFollowsARemoval` are expected to fail.
+`TestStoppingVoterWaitsForTheEndOfAMoveOnlyIfAllVotersAreStopping`, and `TestDocumentServesWithoutOneNodeAfterAStopThatFollowsARemoval`. `TestDocumentServesAfterAStopOfFourFailureDomainsWithoutOneNode` is expected to fail.

@@ -36,8 +36,10 @@ In step 3, the copy and C have the disks and receive the messages of a planned r
 
 | alternative | why not |
 |---|---|
-| A's first boot refuses to recover without a removed holder | The operator must then revive the shard, and the copy and C still form a second one |
+| A's first boot refuses to recover without a removed holder | Modelled as "rejected: a survey waits for a removed holder". It is safe with a removed C, in 303,074 states. But a clone of C still gives two owners in 11 steps, and if C is really lost, the shard is blocked for good after 2 steps. The operator must then revive it, and the copy and C still form a second one |
 | The token expires, and that boot waits for its expiry | Safety would depend on C's clock, and the fault model allows any wrong clock |
+
+With a clone, A's first boot sees only that C has restarted and lacks the token, as after any stop of all nodes in turn. So both sides see an ordinary restart, and a rule that serves after both serves twice.
 
 With five failure domains a home shard has five voters, and the case does not arise.
 

@@ -63,8 +63,12 @@ func (m *model) canResumeByLastBoot(s *state, asker int) bool {
 	n := &s.nodes[asker]
 	current, applied := &n.survey, &s.entries[n.applied]
 	unconfirmed := applied.members &^ (current.confirmers &^ current.lost) &^ makeSingleton(asker)
+	maxUnconfirmedCount := 1 + m.extraUnconfirmedCount
+	if m.isShard && unconfirmed&(s.listRemovedNodes()|n.knownRemovals) != 0 && !m.needsRemovedVoter {
+		maxUnconfirmedCount++
+	}
 	if m.bootLimit == 0 || n.token == 0 || current.newest != n.applied || applied.kind != kindSettled || applied.members.countNodes() < 3 ||
-		unconfirmed.countNodes() > 1+m.extraUnconfirmedCount {
+		unconfirmed.countNodes() > maxUnconfirmedCount {
 		return false
 	}
 	if !m.isShard {
@@ -86,10 +90,12 @@ func (m *model) canResumeByLastBoot(s *state, asker int) bool {
 }
 
 // isBlockedAfterFullStop reports whether the group stays unavailable if all its voters, which are up to date, stop cleanly and one stays down.
+// One more voter of a home shard may have been removed.
 func (m *model) isBlockedAfterFullStop(s *state, voters nodeSet) bool {
 	if m.bootLimit == 0 || s.getCurrentConfiguration().kind != kindSettled || m.isShard && voters.countNodes() < 5 {
 		return false
 	}
+	voters &^= s.listRemovedNodes()
 	for voter := range voters.iterateNodes {
 		if s.nodes[voter].applied != s.getConfiguration(s.committed) {
 			return false
@@ -128,6 +134,8 @@ func listLastBootExperiments() (experiments []experiment) {
 	const documentScope, shardScope = "ABC boots=2 stops=1 rollbacks=2 edits=1 no-crashes", "ABCDE shard boots=2 stops=5 rollbacks=2 edits=1 no-crashes"
 	const shardMoveScope = "ABCDE>ABCDF shard boots=2 stops=1 rollbacks=2 no-crashes narrow"
 	tokenStop := []string{"A stops cleanly, leaves its token with BE and"}
+	fullStopPrefix := append(stopAll("ABCDE"),
+		"A resumes by its last boot with answers from BCE", "B resumes by its last boot with answers from ACE", "E resumes by its last boot with answers from ABC")
 	shardMove := []string{"B commits #2.* on ABE$", "B commits #3.* on ABE$", "B commits #4.* on ABEF$", "FAULT: A restarts from a copy"}
 	addSearch("ablation, no registration", documentScope, obsoleteOwner, nil, func(r *rules) { r.omitsStopRegistration = true })
 	addSearch("ablation, a token needs no registration", documentScope, obsoleteOwner, nil, func(r *rules) { r.tokenOmitsRegistration = true })
@@ -136,6 +144,8 @@ func listLastBootExperiments() (experiments []experiment) {
 	addSearch("ablation, a home shard of three", documentScope+" shard", obsoleteOwner, nil, func(r *rules) { r.resumesSmallShards = true })
 	addSearch("ablation, two voters of a home shard missing", "ABCDE shard boots=2 stops=1 rollbacks=1 edits=1 no-crashes", obsoleteOwner, stopAll("A"), func(r *rules) { r.extraUnconfirmedCount = 1 })
 	addSearch("ablation, a token that one confirmer holds", shardMoveScope, obsoleteOwner, tokenStop, func(r *rules) { r.ignoresUnseenToken = true })
+	addSearch("ablation, a removed voter counts as the absent one", "ABCDE shard boots=2 removals=1 no-crashes", blockedAfterFullStop, nil, func(r *rules) { r.needsRemovedVoter = true })
+	addSearch("a removed voter and an absent one", "ABCDE shard boots=2 removals=1 no-crashes", "", nil, keepRules)
 	addSearch("a document", documentScope, "", nil, keepRules)
 	addSearch("a document after a full stop", "ABC boots=2 stops=3 rollbacks=2 wipes edits=1", "", stopAll("ABC"), keepRules)
 	for _, larger := range []struct {
@@ -149,15 +159,23 @@ func listLastBootExperiments() (experiments []experiment) {
 		{"ABC>ABD boots=2 stops=2 rollbacks=2 edits=1 no-crashes narrow", stopAll("AC")},
 		{"ABCDE shard boots=2 stops=1 rollbacks=2 edits=1 no-crashes", nil},
 		{shardScope, stopAll("ABCDE")},
+		{"ABCDE shard boots=2 stops=4 removals=1 rollbacks=2 edits=1 no-crashes", append([]string{"FAULT: E is destroyed"}, stopAll("ABCD")...)},
+		{"ABCDE shard boots=2 stops=1 removals=1 removed-runs rollbacks=1 edits=1 no-crashes", stopAll("A")},
+		// The removed voter has taken part in a move, or the move has followed a resumption without it.
+		{"ABCDE>ABCDF shard boots=2 stops=5 removals=1 rollbacks=2 no-crashes narrow", slices.Concat(fullStopPrefix, shardMove[:3], []string{"FAULT: E is destroyed"})},
+		{"ABCDE>ABCDF shard boots=2 stops=4 removals=1 rollbacks=2 no-crashes narrow", slices.Concat([]string{"FAULT: E is destroyed"}, stopAll("ABCD"), []string{
+			"A resumes by its last boot with answers from BD", "B resumes by its last boot with answers from AD", "D resumes by its last boot with answers from AB",
+		})},
 		{shardMoveScope, slices.Concat(tokenStop, []string{"A resumes by its token with answers from BE$"}, shardMove)},
-		{"ABCDE>ABCDF shard boots=2 stops=5 rollbacks=2 no-crashes narrow", slices.Concat(stopAll("ABCDE"), []string{
-			"A resumes by its last boot with answers from BCE", "B resumes by its last boot with answers from ACE", "E resumes by its last boot with answers from ABC",
-		}, shardMove)},
+		{"ABCDE>ABCDF shard boots=2 stops=5 rollbacks=2 no-crashes narrow", slices.Concat(fullStopPrefix, shardMove)},
 	} {
 		added := addSearch("larger scope", larger.scopeText, "", larger.prefix, keepRules)
 		added.isLong, added.checksOnlySafety = true, true
 	}
-	for _, scopeText := range []string{"ABC nodes=5", "ABC nodes=4 removed-runs early-tokens", "ABC nodes=4 cloned=A clones=any", "ABCDE nodes=7", "ABCDE nodes=7 shard"} {
+	for _, scopeText := range []string{
+		"ABC nodes=5", "ABC nodes=4 removed-runs early-tokens", "ABC nodes=4 cloned=A clones=any", "ABCDE nodes=7", "ABCDE nodes=7 shard",
+		"ABCDE nodes=7 shard guarded", "ABCDE nodes=6 shard guarded removed-runs early-tokens",
+	} {
 		added := addSearch("random", scopeText+" boots=200 terms=30 surveys=7 edits=6 removals=2 stops=60 abandon rollbacks=any wipes", "", nil, keepRules)
 		added.walkCount, added.isLong = 100_000, true
 	}

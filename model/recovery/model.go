@@ -30,12 +30,12 @@ type rules struct {
 	// usesFingerprints: a replica that equals all other voters recovers without a write. The others each break one clause of that.
 	usesFingerprints, omitsTermInFingerprint, trustsEqualAnswers, resumesAfterEqualAnswers bool
 
-	// needsTwoShardHolders is a stricter rule 7, which the fabric does not use: journal/bugs/small-home-shard-has-two-owners.md.
-	needsTwoShardHolders bool
+	// These are stricter rules for a home shard, which the fabric does not use: journal/bugs/small-home-shard-has-two-owners.md.
+	needsTwoShardHolders, awaitsSoleHolder bool
 
 	// Each of these breaks one clause of rule 17, which applies in a scope that numbers the boots.
 	omitsStopRegistration, tokenOmitsRegistration, omitsBootConfirmation, resumesSmallShards, ignoresUnseenToken bool
-	trustsIntactNonHolders                                                                                       bool
+	trustsIntactNonHolders, needsRemovedVoter                                                                    bool
 	extraUnconfirmedCount                                                                                        int
 
 	// Each of these breaks one clause of rules 19 to 21, which apply to a guarded shard.

@@ -117,6 +117,12 @@ func listProcessExperiments() (experiments []experiment) {
 	addSearch("rejected: two holders for a home shard, safety", "ABC>ABD shard removals=1 removed-runs exceed-token-bound"+tokenScope,
 		"", requireTwoHolders, removedHolderPrefix...).checksOnlySafety = true
 	addSearch("rejected: two holders for a home shard, liveness", "ABC shard stops=1", blockedAfterStop, requireTwoHolders)
+	awaitSoleHolder := func(r *rules) { r.awaitsSoleHolder = true }
+	addSearch("rejected: a survey waits for a removed holder, safety", "ABC>ABD shard removals=1 removed-runs exceed-token-bound"+tokenScope,
+		"", awaitSoleHolder, removedHolderPrefix...).checksOnlySafety = true
+	addSearch("rejected: a survey waits for a removed holder, a cloned one", "ABC>ABD shard cloned=C clones=1 exceed-token-bound"+tokenScope,
+		obsoleteOwner, awaitSoleHolder, clonedHolderPrefix...)
+	addSearch("rejected: a survey waits for a removed holder, liveness", "ABC shard stops=1 removals=1", blockedAfterHeal, awaitSoleHolder)
 	addSearch("beyond the bound: an old disk while a removed voter runs", "ABC one-survivor terms=1 removals=1 removed-runs rollbacks=1", obsoleteOwner, keepRules)
 	addSearch("beyond the bound: a removed node takes part in a shard's move", "ABC>ABD shard removals=1 removed-runs rollbacks=1 no-crashes exceed-removal-bound", obsoleteOwner, keepRules)
 

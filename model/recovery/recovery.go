@@ -211,6 +211,9 @@ func (m *model) hasRequiredAnswers(s *state, asker int) bool {
 	if m.rejectsLostAnswers && required&current.lost != 0 {
 		return false
 	}
+	if n := &s.nodes[asker]; m.awaitsSoleHolder && n.token != 0 && n.tokenHolders.countNodes() == 1 && n.tokenHolders&current.lost != 0 {
+		return false
+	}
 	if m.acceptsQuorumOfAnswers {
 		return s.entries[current.newest].hasQuorum(current.answered)
 	}

@@ -115,11 +115,7 @@ func TestDocumentServesWithoutOneNodeAfterAStopThatFollowsARemoval(t *testing.T)
 	s.startAllExcept(lost, absent)
 	isAcknowledged := s.startWrite("A")
 	s.runFor(15 * time.Second)
-	var symptom error
-	if !isAcknowledged() {
-		symptom = errors.New("the document is unavailable, although it has no replica on the absent or the removed node")
-	}
+	require.True(t, isAcknowledged(), "the document has no replica on the absent or the removed node")
 	absent.Start()
 	s.writeAt("A")
-	knownbug.ExpectFailure(t, symptom)
 }
