@@ -203,9 +203,5 @@ func TestChangeArrivesInTimeWhileItsOwnerCannotReachItsHomeShard(t *testing.T) {
 	keepDocumentOpen()
 	request, _ := convert.NewListRequest("team", "", 0)
 	require.Nil(t, c.Submit(gateway, "team", request).Error)
-	var symptom error
-	if !c.pollOnce(gateway, follower, documentID) {
-		symptom = errors.New("the feed lacks an edit 30 s after its ack")
-	}
-	knownbug.ExpectFailure(t, symptom)
+	require.True(t, c.pollOnce(gateway, follower, documentID), "the feed lacks an edit 30 s after its ack")
 }

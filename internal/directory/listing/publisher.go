@@ -13,6 +13,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/network/link"
 )
 
@@ -25,6 +26,8 @@ const (
 	maxUnsentCount = 32 << 10
 	// requestCost and summaryCost include the CPU of the shard's replicas.
 	requestCost, summaryCost = 200 * time.Microsecond, 60 * time.Microsecond
+	// maxRelayCount covers both followers of a document, and bounds the extra requests to a home shard without a quorum.
+	maxRelayCount = 2
 )
 
 // Publisher sends the summaries of a node's documents to their home shards. It implements duty.CheckpointWorker.
@@ -135,17 +138,57 @@ func (p *Publisher) sendBatch(shardIndex int, batch []publication) {
 	for _, next := range batch {
 		publish.Summaries = append(publish.Summaries, next.summary)
 	}
-	request := &wire.Request{Operation: &wire.Request_PublishSummaries{PublishSummaries: publish}}
-	p.Router.Submit(location.ShardKey(shardIndex), request, func(response *wire.Response, _ *link.Peer) {
-		for _, next := range batch {
-			switch {
-			case response.Error != nil:
-				next.done(duty.OutcomeFailed)
-			case slices.Contains(response.SummaryPage.GetRefusedIds(), next.summary.DocumentId):
-				next.done(duty.OutcomeNeedsOwner)
-			default:
-				next.done(duty.OutcomeDone)
-			}
+	shardKey, operation := location.ShardKey(shardIndex), &wire.Request_PublishSummaries{PublishSummaries: publish}
+	p.Router.Submit(shardKey, &wire.Request{Operation: operation}, func(response *wire.Response, _ *link.Peer) {
+		if code := response.Error.GetCode(); code == wire.ErrorCode_ERROR_CODE_UNAVAILABLE || code == wire.ErrorCode_ERROR_CODE_SITE_ISOLATED {
+			p.relayBatch(shardKey, &wire.Request{Operation: operation, FromGateway: true}, batch, response)
+		} else {
+			finishBatch(batch, response)
 		}
 	})
+}
+
+// relayBatch has other nodes route request, which has failed here with failure. An owner that commits edits reaches a
+// follower, but a partial partition may separate it from every voter of the home shard.
+func (p *Publisher) relayBatch(shardKey string, request *wire.Request, batch []publication, failure *wire.Response) {
+	isFinished := false
+	host.RunForEach(p.listRelays(batch), func(relay *link.Peer, finish func()) {
+		relay.Call(wire.NewRequestMessage(shardKey, request), timeouts.Request, func(reply *wire.Message, _ error) {
+			if response := reply.GetResponse(); response != nil && response.Error == nil && !isFinished {
+				isFinished = true
+				finishBatch(batch, response)
+			}
+			finish()
+		})
+	}, func() {
+		if !isFinished {
+			finishBatch(batch, failure)
+		}
+	})
+}
+
+// listRelays returns up to maxRelayCount available nodes with other replicas of the documents in batch.
+func (p *Publisher) listRelays(batch []publication) (relays []*link.Peer) {
+	for _, next := range batch {
+		for _, member := range p.engine.Catalog().FindRecord(location.DocumentKey(next.summary.DocumentId)).GetConfiguration().GetMembers() {
+			if peer := p.Links.GetPeer(member.Node); !peer.IsSelf() && !peer.IsSuspected() && !slices.Contains(relays, peer) {
+				relays = append(relays, peer)
+			}
+		}
+	}
+	p.Env.Random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
+	return relays[:min(len(relays), maxRelayCount)]
+}
+
+func finishBatch(batch []publication, response *wire.Response) {
+	for _, next := range batch {
+		switch {
+		case response.Error != nil:
+			next.done(duty.OutcomeFailed)
+		case slices.Contains(response.SummaryPage.GetRefusedIds(), next.summary.DocumentId):
+			next.done(duty.OutcomeNeedsOwner)
+		default:
+			next.done(duty.OutcomeDone)
+		}
+	}
 }
