@@ -45,6 +45,10 @@ func (s *Split) orderAppend(arrival arrivedAppend) {
 		s.replyWhenApplied(reply, refusal)
 		return
 	}
+	if s.isAttemptVoid(author, request) {
+		s.awaitReply(&pendingReply{split: s, reply: reply, response: wire.Response{AttemptResult: &wire.AttemptResult{}}})
+		return
+	}
 	if s.canRebuildWindows() && author.getNextClientSeq() == 1 && !service.IsRequestClientID(author.id) {
 		s.redirectAfterRebuild(reply)
 		return

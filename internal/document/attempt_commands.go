@@ -13,6 +13,7 @@ import (
 //   - A gateway that refuses an upload first logs the hash among the refused edits.
 //   - A gateway that tells a client to repeat an append first logs its client ID, which each repetition then uses. The
 //     request that returns the ack claims the entry, so two clients with equal appends still get two edits.
+//   - That entry is lost if the owner fails before its commit. A later owner then stores no edit with that client ID.
 
 // maxUnansweredAppendCount bounds FenceCounts.UnansweredAppends. An entry is never evicted before it expires.
 const maxUnansweredAppendCount = 128
@@ -102,14 +103,22 @@ func (s *Split) findAppend(request *wire.Append) *wire.Response {
 			return entry.RequestHash == request.Attempt.RequestHash && entry.ClaimId == 0
 		})
 	}
+	response := &wire.Response{AttemptResult: &wire.AttemptResult{Epoch: s.log.Term()}}
 	if entry == nil {
-		return &wire.Response{}
+		return response
 	}
-	response := &wire.Response{AttemptResult: s.storeUnanswered(request.Attempt, entry.ClientId, entry.ClaimId)}
+	response.AttemptResult.ClientId = s.storeUnanswered(request.Attempt, entry.ClientId, entry.ClaimId).ClientId
 	if applied := s.clients.findClient(entry.ClientId).getApplied(); len(applied) > 0 && applied[0].seq <= s.state.Seq {
 		response.Acks = s.completeAcks([]*wire.Ack{{FirstSeq: applied[0].seq, Count: 1}})
 	}
 	return response
+}
+
+// isAttemptVoid reports whether an earlier owner may have lost the entry of request, or has searched outdated entries for it.
+// A repetition may then use another client ID.
+func (s *Split) isAttemptVoid(author *client, request *wire.Append) bool {
+	return request.AttemptEpoch != 0 && request.AttemptEpoch != s.log.Term() && author.getNextClientSeq() == 1 &&
+		s.findUnansweredByID(s.getFenceCounts(), request.ClientId) == nil
 }
 
 func (s *Split) publishAppend(request *wire.Append) *wire.Response {

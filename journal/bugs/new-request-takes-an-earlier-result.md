@@ -9,7 +9,8 @@
 - A `PATCH` got `in_progress` at one node, and `missing_yjs_dependency` at another. Its client stored the dependency and sent the update again, to the first node.
   That node answered with the refusal of its job. The next request succeeded.
 
-**Cause.** A repetition after `in_progress` has the same bytes as a new request.
+**Cause.** A repetition after `in_progress` has the same bytes as a new request. For the append, no fix can exist: if the first client had sent that request,
+the node would see the same messages, and would have to return seq 2 to store the edit once.
 
 | option | why not |
 |---|---|

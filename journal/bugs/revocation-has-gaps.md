@@ -1,4 +1,4 @@
-# Two ways past a revocation (open)
+# Two ways past a revocation
 
 ## Who found it
 
@@ -15,14 +15,20 @@ Only gateways check tokens, and an append does not carry the `iat` of its token.
 
 ## Fix
 
-None yet. The owner could check an `iat` in each append. But the updates that a node has queued for a y-websocket client that has left would then be lost at a change of role.
-The second case ends only if nodes refuse every token without `iat`, which the manual allows, or keep revocations for ever. An issuer that sets `iat` is not affected.
+An append of a session or an HTTP request now carries the `iat` of its token, and the owner checks it against its own revocations. The refusal is retryable, because an earlier attempt may be stored.
+The gateway ends the session when it learns of the revocation, and a client with a new token sends the edit again, so a change of role loses nothing.
 
 ## Cost
 
-None.
+Seven bytes in each append of a token with a subject, and one lookup in a map at the owner.
+
+## Still open
+
+- An owner that has missed the revocation cannot know of it, and must serve while it reaches its quorum.
+- A y-websocket or Hocuspocus update that is refused goes to the node's queue, which keeps no `iat`. Refusing the queue would lose the updates from before a change of role. Snapshots, deletions and moves carry no `iat` yet.
+- The second case ends only if nodes refuse every token without `iat`, which the manual allows, or keep revocations for ever. An issuer that sets `iat` is not affected.
 
 ## Test
 
-`TestEditThatWaitedAtAnIsolatedNodeIsRefusedAfterARevocation` in `internal/network/revocation`, and
-`TestLongTokenWithoutAnIssueTimeStaysRefusedAfterItsRevocationHasExpired` in `internal/security/auth`, are expected to fail.
+`TestEditThatWaitedAtAnIsolatedNodeIsRefusedAfterARevocation`. `TestIsolatedOwnerStoresNoEditAfterARevocation` and
+`TestLongTokenWithoutAnIssueTimeStaysRefusedAfterItsRevocationHasExpired` are expected to fail.

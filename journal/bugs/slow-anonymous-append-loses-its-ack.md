@@ -11,4 +11,7 @@ A claim also had the age of the HTTP request, and a node refuses to start a requ
 
 **Cost.** An append that takes over 3 s gets `in_progress` once. A publication has 1.75 s, and otherwise the request gets `unavailable`. With 1.5 s for each sync, that still hit the 4 of 8 appends that took over 3 s.
 
-**Test.** `TestAnonymousAppendIsAcknowledgedWhenEachCommitIsSlow`.
+A trace of each step later showed two causes of the remaining errors. A published edit whose commit outlasted its own deadline got `unavailable`, and now gets `in_progress`.
+The others came while a suddenly slow disk had left the document without an owner, or a commit took over 4.5 s. Appends with a `client_id` and release 0.4.0 got `unavailable` then too: with 3.2 s for each sync, 20 and 21 of 24.
+
+**Tests.** `TestAnonymousAppendIsAcknowledgedWhenEachCommitIsSlow` and `TestPublishedAppendWhoseCommitOutlastsTheDeadlineIsInProgress`.

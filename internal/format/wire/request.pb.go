@@ -1092,7 +1092,12 @@ type Append struct {
 	// Asks for Response.page. Cluster version 5.
 	NeedsHead bool `protobuf:"varint,620,opt,name=needs_head,json=needsHead,proto3" json:"needs_head,omitempty"`
 	// Release 0.4.0 ignores this field, and answers a command with an empty response.
-	Attempt       *RequestAttempt `protobuf:"bytes,740,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt *RequestAttempt `protobuf:"bytes,740,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// AttemptResult.epoch of the search that has chosen client_id, or 0. An owner of another epoch stores the edit only
+	// if it has the UnansweredAppend, and otherwise answers with an AttemptResult in place of an ack.
+	AttemptEpoch uint64 `protobuf:"varint,741,opt,name=attempt_epoch,json=attemptEpoch,proto3" json:"attempt_epoch,omitempty"`
+	// The "iat" of the client's token, or 1 if it has none. Unless it is 0, the owner checks it against its own revocations.
+	TokenIssuedAt int64 `protobuf:"varint,742,opt,name=token_issued_at,json=tokenIssuedAt,proto3" json:"token_issued_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,6 +1279,20 @@ func (x *Append) GetAttempt() *RequestAttempt {
 	return nil
 }
 
+func (x *Append) GetAttemptEpoch() uint64 {
+	if x != nil {
+		return x.AttemptEpoch
+	}
+	return 0
+}
+
+func (x *Append) GetTokenIssuedAt() int64 {
+	if x != nil {
+		return x.TokenIssuedAt
+	}
+	return 0
+}
+
 // RequestAttempt relates the attempts of a client's request that has no client_id, and that may be repeated at any node.
 type RequestAttempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1372,7 +1391,9 @@ type AttemptResult struct {
 	// For ATTEMPT_COMMAND_REFUSE: an attempt may have taken effect before the fence.
 	MayBeApplied bool `protobuf:"varint,1,opt,name=may_be_applied,json=mayBeApplied,proto3" json:"may_be_applied,omitempty"`
 	// The UnansweredAppend that was found, published or claimed, or empty.
-	ClientId      string `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	ClientId string `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// For ATTEMPT_COMMAND_FIND: the epoch of the owner that has answered.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,6 +1440,13 @@ func (x *AttemptResult) GetClientId() string {
 		return x.ClientId
 	}
 	return ""
+}
+
+func (x *AttemptResult) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Parking has the conditions for the release of a parked update, beyond the dependencies that it encodes.
@@ -5341,7 +5369,7 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0eorigin_boot_id\x18\x02 \x01(\x06R\foriginBootId\x121\n" +
 	"\arequest\x18\x03 \x01(\v2\x17.bivane.wire.v1.RequestR\arequest\x12 \n" +
 	"\fis_for_owner\x18\x04 \x01(\bR\n" +
-	"isForOwner\"\xe0\x06\n" +
+	"isForOwner\"\xaf\a\n" +
 	"\x06Append\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12(\n" +
 	"\x10first_client_seq\x18\x02 \x01(\x04R\x0efirstClientSeq\x12\x14\n" +
@@ -5365,7 +5393,9 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\aparking\x18( \x01(\v2\x17.bivane.wire.v1.ParkingR\aparking\x12\x1e\n" +
 	"\n" +
 	"needs_head\x18\xec\x04 \x01(\bR\tneedsHead\x129\n" +
-	"\aattempt\x18\xe4\x05 \x01(\v2\x1e.bivane.wire.v1.RequestAttemptR\aattemptB\x0f\n" +
+	"\aattempt\x18\xe4\x05 \x01(\v2\x1e.bivane.wire.v1.RequestAttemptR\aattempt\x12$\n" +
+	"\rattempt_epoch\x18\xe5\x05 \x01(\x04R\fattemptEpoch\x12'\n" +
+	"\x0ftoken_issued_at\x18\xe6\x05 \x01(\x03R\rtokenIssuedAtB\x0f\n" +
 	"\r_expected_seqB\f\n" +
 	"\n" +
 	"_known_seq\"\xeb\x01\n" +
@@ -5378,10 +5408,11 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"checkedSeq\x12\x19\n" +
 	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\x12\x1f\n" +
 	"\vlifetime_ms\x18\x06 \x01(\x03R\n" +
-	"lifetimeMs\"R\n" +
+	"lifetimeMs\"h\n" +
 	"\rAttemptResult\x12$\n" +
 	"\x0emay_be_applied\x18\x01 \x01(\bR\fmayBeApplied\x12\x1b\n" +
-	"\tclient_id\x18\x02 \x01(\tR\bclientId\"=\n" +
+	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"=\n" +
 	"\aParking\x122\n" +
 	"\x15required_state_vector\x18\x01 \x01(\fR\x13requiredStateVector\"\x8d\x01\n" +
 	"\fParkedUpdate\x12\x1b\n" +

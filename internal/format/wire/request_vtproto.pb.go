@@ -323,6 +323,8 @@ func (m *Append) CloneVT() *Append {
 	r.Parking = m.Parking.CloneVT()
 	r.NeedsHead = m.NeedsHead
 	r.Attempt = m.Attempt.CloneVT()
+	r.AttemptEpoch = m.AttemptEpoch
+	r.TokenIssuedAt = m.TokenIssuedAt
 	if rhs := m.Edits; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -380,6 +382,7 @@ func (m *AttemptResult) CloneVT() *AttemptResult {
 	r := new(AttemptResult)
 	r.MayBeApplied = m.MayBeApplied
 	r.ClientId = m.ClientId
+	r.Epoch = m.Epoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2366,6 +2369,20 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
+	if m.TokenIssuedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenIssuedAt))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.AttemptEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptEpoch))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Attempt != nil {
 		size, err := m.Attempt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2647,6 +2664,11 @@ func (m *AttemptResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.ClientId) > 0 {
 		i -= len(m.ClientId)
@@ -6642,6 +6664,12 @@ func (m *Append) SizeVT() (n int) {
 		l = m.Attempt.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AttemptEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttemptEpoch))
+	}
+	if m.TokenIssuedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenIssuedAt))
+	}
 	if m.ShareWaitMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShareWaitMs))
 	}
@@ -6689,6 +6717,9 @@ func (m *AttemptResult) SizeVT() (n int) {
 	l = len(m.ClientId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10176,6 +10207,44 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 741:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptEpoch", wireType)
+			}
+			m.AttemptEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttemptEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 742:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenIssuedAt", wireType)
+			}
+			m.TokenIssuedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenIssuedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 861:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShareWaitMs", wireType)
@@ -10445,6 +10514,25 @@ func (m *AttemptResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClientId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,6 +25,9 @@ const (
 	minClaimDuration = 250 * time.Millisecond
 )
 
+// errVoidAttempt is the result of a job whose edit a new owner has excluded. No client gets it.
+var errVoidAttempt = protocol.NewError(protocol.CodeUnavailable, "the document's owner has changed since the start of the append")
+
 // sharedAppend is what the document knows of the edit of a job.
 type sharedAppend struct {
 	clientID string
@@ -73,11 +76,8 @@ func (a *anonymousAppend) serveNextJob() (isAnswered bool, failure *protocol.Err
 		a.jobs.addJob(a.key, current)
 		return false, failure
 	}
-	if failure = current.result.failure; failure != nil {
-		if isJoined && !failure.Retryable {
-			return false, nil // An attempt at another node may have succeeded since the refusal.
-		}
-		return false, failure
+	if current.result.failure != nil {
+		return false, a.checkFailedJob(current, isJoined)
 	}
 	if shared := current.shared; shared.isPublished {
 		response, failure := a.submitCommand(wire.AttemptCommand_ATTEMPT_COMMAND_CLAIM, shared)
@@ -89,6 +89,23 @@ func (a *anonymousAppend) serveNextJob() (isAnswered bool, failure *protocol.Err
 		}
 	}
 	return true, a.writeJobResult(current.result)
+}
+
+// checkFailedJob returns the answer to the request, or nil if it needs another job.
+func (a *anonymousAppend) checkFailedJob(failed *job, isJoined bool) *protocol.Error {
+	failure := failed.result.failure
+	// The next job cannot store a second edit: the first is void, or that job finds its client ID.
+	isRepeatable := failure == errVoidAttempt || failed.shared.isPublished && failure.Code == protocol.CodeUnavailable
+	switch {
+	case isRepeatable && time.Since(a.receivedAt) >= publicationDelay:
+		return newInProgressError() // A node starts no request of that age.
+	case failure == errVoidAttempt, isJoined && isRepeatable:
+		return nil
+	case isJoined && !failure.Retryable:
+		return nil // An attempt at another node may have succeeded since the refusal.
+	default:
+		return failure
+	}
 }
 
 // startAppend continues the edit of an earlier attempt if the document knows of one, and otherwise starts a new edit.
@@ -105,6 +122,7 @@ func (a *anonymousAppend) startAppend() (*job, *protocol.Error) {
 	request := &wire.Request{Operation: &wire.Request_Append{Append: &wire.Append{
 		ClientId: shared.clientID, FirstClientSeq: 1, Edits: a.edits.Edits, ExpectedSeq: a.edits.ExpectedSeq, IsAnonymous: true,
 		Subject: a.edits.Subject, IsBot: a.edits.IsBot, RequiresDocument: a.edits.RequiresDocument,
+		TokenIssuedAt: a.edits.TokenIssuedAt, AttemptEpoch: found.AttemptResult.GetEpoch(),
 	}}}
 	request.SetElapsed(time.Since(a.receivedAt) - a.commandDuration)
 	started := a.startJob(jobSpec{body: data, run: func(ctx context.Context) jobResult {
@@ -112,6 +130,9 @@ func (a *anonymousAppend) startAppend() (*job, *protocol.Error) {
 			return newAppendResult(found, nil, conflict)
 		}
 		response, failure := a.submitStep(context.WithoutCancel(ctx), target, request)
+		if failure == nil && len(response.Acks) == 0 {
+			return jobResult{failure: errVoidAttempt}
+		}
 		return newAppendResult(response, failure, conflict)
 	}})
 	started.shared = shared

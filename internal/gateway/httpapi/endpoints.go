@@ -99,7 +99,7 @@ func (c *call) appendEdit() *protocol.Error {
 	if failure != nil {
 		return failure
 	}
-	edits.Edits, edits.Subject, edits.IsBot = [][]byte{data}, c.target.Subject, c.target.IsBot
+	edits.Edits, edits.Subject, edits.IsBot, edits.TokenIssuedAt = [][]byte{data}, c.target.Subject, c.target.IsBot, c.target.TokenIssuedAt
 	conflict := checkFirstEdit(edits)
 	edits.RequiresDocument = conflict != nil
 	request := &wire.Request{Operation: &wire.Request_Append{Append: edits}}

@@ -37,6 +37,8 @@ type Target struct {
 	HistoryID uint64
 	Subject   string
 	Tenant    admission.Tenant
+	// TokenIssuedAt is that of wire.Append.
+	TokenIssuedAt int64
 	// Residency is nil unless the request is a write, and it or its token has a label.
 	Residency *wire.Residency
 	// IsBot is set if the token's edits do not affect placement.
@@ -63,6 +65,7 @@ type Target struct {
 // Every request that stores content takes its residency from here.
 func (t *Target) ApplyGrant(grant *auth.Grant, permission auth.Permission, requestedLabel *string) (failure *protocol.Error) {
 	t.Subject, t.IsBot, t.Tenant, t.MayAppend = grant.Subject(), grant.IsBot(), grant.Tenant(), grant.Allows(t.DocumentID, auth.Write)
+	t.TokenIssuedAt = grant.GetIssueTime()
 	if permission == auth.Write || permission == auth.Snapshot {
 		t.Residency, failure = grant.ResolveResidency(requestedLabel)
 	}

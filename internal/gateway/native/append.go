@@ -41,7 +41,7 @@ func (c *connection) handleAppend(sessionID uint32, request *protocol.Append, si
 			ClientId: s.clientID, FirstClientSeq: firstClientSeq, Edits: request.Edits, ExpectedSeq: request.ExpectedSeq,
 			KnownSeq: request.KnownSeq, IsFirstUnacknowledged: request.IsFirstUnacknowledged, RefusesAlias: request.GetRefusesAlias(),
 		}
-		edits.ElapsedMs = uint32(c.socket.GetInputWait().Milliseconds())
+		edits.ElapsedMs, edits.TokenIssuedAt = uint32(c.socket.GetInputWait().Milliseconds()), s.grant.GetIssueTime()
 		lastClientSeq := firstClientSeq + uint64(len(request.Edits)) - 1
 		s.echo.submittedClientSeq.Store(lastClientSeq)
 		notices := c.watchLargeAppend(sessionID, size)

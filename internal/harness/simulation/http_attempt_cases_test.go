@@ -25,6 +25,7 @@ import (
 	"github.com/bivane/fabric/internal/gateway/yjs/compaction"
 	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/serving/mailbox"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -46,6 +47,8 @@ type httpGateway struct {
 	held   []func()
 	// commitDuration delays the responses to edits and claims.
 	commitDuration time.Duration
+	// timesOutEdits replaces the responses to edits with a timeout.
+	timesOutEdits bool
 }
 
 func runWithHTTPCluster(t *testing.T, test func(*testing.T, *httpCluster)) {
@@ -75,6 +78,11 @@ func (g *httpGateway) Submit(_ string, request *wire.Request, done func(*wire.Re
 	}
 	if respond := done; g.commitDuration > 0 && (hasEdit(request) || isClaim(request)) {
 		done = func(response *wire.Response) { time.AfterFunc(g.commitDuration, func() { respond(response) }) }
+	}
+	if respond := done; g.timesOutEdits && hasEdit(request) {
+		done = func(*wire.Response) {
+			respond(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "no owner answered in time"))
+		}
 	}
 	run := func() { done(g.cluster.Submit(g.cluster.getNode(g.site), g.cluster.id, request)) }
 	if g.isHeld != nil && g.isHeld(request) {
@@ -279,6 +287,15 @@ func TestAnonymousAppendIsAcknowledgedWhenEachCommitIsSlow(t *testing.T) {
 	}
 }
 
+func TestPublishedAppendWhoseCommitOutlastsTheDeadlineIsInProgress(t *testing.T) {
+	runWithHTTPCluster(t, func(t *testing.T, c *httpCluster) {
+		c.gateways["G"].commitDuration, c.gateways["G"].timesOutEdits = timeouts.RequestDeadline, true
+		c.requireAppend("in_progress", 0, "G", "")
+		c.requireAppend("", 1, "F", "")
+		require.EqualValues(t, 1, c.readLastSeq())
+	})
+}
+
 func TestNewAnonymousAppendFollowsTheEditsThatWereAcknowledgedBeforeIt(t *testing.T) {
 	runWithHTTPCluster(t, func(t *testing.T, c *httpCluster) {
 		release := c.holdRequests("G", hasEdit)
@@ -356,17 +373,56 @@ func TestPublicationOvertakesItsSlowEdit(t *testing.T) {
 	require.Equal(t, "first", response.AttemptResult.GetClientId(), "%v", response.Error)
 }
 
-func TestPublishedAppendIsFoundAfterItsOwnerHasCrashedBeforeTheCommit(t *testing.T) {
+func TestAnonymousAppendIsStoredOnceIfItsOwnerFailsBeforeThePublicationCommits(t *testing.T) {
+	for _, site := range []string{"F", "G"} {
+		t.Run("repeated at "+site, func(t *testing.T) {
+			runWithHTTPCluster(t, func(t *testing.T, c *httpCluster) {
+				c.writeAt("A")
+				c.runFor(time.Second)
+				release := c.holdRequests("G", func(request *wire.Request) bool {
+					if request.GetAppend().GetAttempt().GetCommand() == wire.AttemptCommand_ATTEMPT_COMMAND_PUBLISH {
+						c.partitionSites("A", "BC")
+					}
+					return hasEdit(request)
+				})
+				c.requireAppend("in_progress", 0, "G", "")
+				c.getNode("A").Crash()
+				release() // The first attempt reaches the next owner.
+				c.requireAppend("", 2, site, "")
+				require.EqualValues(t, 2, c.Submit(c.getNode("G"), c.id, &wire.Request{Operation: &wire.Request_Read{Read: &wire.Read{}}}).Page.Seq)
+			})
+		})
+	}
+}
+
+func TestAnonymousAppendContinuesAtTheNextOwner(t *testing.T) {
+	runWithHTTPCluster(t, func(_ *testing.T, c *httpCluster) {
+		c.writeAt("A")
+		c.runFor(time.Second)
+		c.holdRequests("G", func(request *wire.Request) bool {
+			if hasEdit(request) && c.getNode("A").IsRunning() {
+				c.getNode("A").Crash()
+			}
+			return false
+		})
+		c.requireAppend("", 2, "G", "")
+	})
+}
+
+func TestAnonymousAppendIsFoundIfOnlyItsPublicationIsLost(t *testing.T) {
 	s := newScript(t)
 	s.writeAt("G")
+	edit := newLargeAppend(100 << 10)
+	require.Nil(t, s.Submit(s.getNode("A"), s.id, edit).Error)
 	s.partitionSites("A", "BC")
-	published := s.Submit(s.getNode("A"), s.id, newAttemptCommand(wire.AttemptCommand_ATTEMPT_COMMAND_PUBLISH, "first"))
-	require.Equal(t, "first", published.AttemptResult.GetClientId())
+	clientID := edit.GetAppend().ClientId
+	published := s.Submit(s.getNode("A"), s.id, newAttemptCommand(wire.AttemptCommand_ATTEMPT_COMMAND_PUBLISH, clientID))
+	require.Equal(t, clientID, published.AttemptResult.GetClientId())
 	s.getNode("A").Crash()
 	found := s.Submit(s.getNode("G"), s.id, newAttemptCommand(wire.AttemptCommand_ATTEMPT_COMMAND_FIND, "second"))
 	require.Nil(t, found.Error)
 	var symptom error
-	if found.AttemptResult.GetClientId() != "first" {
+	if found.AttemptResult.GetClientId() != clientID {
 		symptom = errors.New("the repetition would store its edit under another client ID")
 	}
 	knownbug.ExpectFailure(t, symptom)

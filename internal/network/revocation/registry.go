@@ -50,6 +50,8 @@ type Registry struct {
 	timer    *host.Timer
 	// countsByTenant sums to the entries of table.
 	countsByTenant map[uint32]int
+	// times has the same entries.
+	times auth.RevocationTimes
 	// bootTime is the time on which the sites agree, at the start of env.Clock. It is zero until SetTime.
 	bootTime time.Time
 	// Entries before the Unix time horizon have expired.
@@ -59,6 +61,7 @@ type Registry struct {
 // NewRegistry loads the stored revocations, and passes them to observer. That is nil at a node without token keys.
 func NewRegistry(env *host.Environment, links *link.Manager, ring *overlay.Overlay, observer Observer) *Registry {
 	r := &Registry{env: env, links: links, overlay: ring, table: links.Revocations(), observer: observer, countsByTenant: map[uint32]int{}}
+	r.times = auth.RevocationTimes{}
 	r.timer = env.Clock.NewTimer(r.floodEntries)
 	r.table.Supersedes, links.OnRevocations = r.admitEntry, r.handleChanges
 	stored := r.table.ListEntries("")
@@ -109,7 +112,21 @@ func (r *Registry) adjustCount(entry *wire.ClusterEntry, delta int) Revocation {
 	if r.countsByTenant[revocation.tenant] += delta; r.countsByTenant[revocation.tenant] == 0 {
 		delete(r.countsByTenant, revocation.tenant)
 	}
+	if delta > 0 {
+		r.times.Add(revocation.Subject, revocation.Prefix, revocation.RevokedAt)
+	} else {
+		r.times.Remove(revocation.Subject, revocation.Prefix)
+	}
 	return revocation
+}
+
+// CheckAppend is the owner's check, for a gateway that was cut off or paused and lacks a revocation. The refusal is retryable, because
+// an earlier attempt may be stored. The gateway gives the final one when it has the revocation.
+func (r *Registry) CheckAppend(documentID string, edits *wire.Append) *wire.Error {
+	if edits.TokenIssuedAt == 0 || !r.times.IsRevoked(edits.Subject, edits.TokenIssuedAt, auth.Scope{ID: documentID}) {
+		return nil
+	}
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the owner of the document has a revocation of the token of subject %q", edits.Subject)
 }
 
 func (r *Registry) handleChanges(changed []*wire.ClusterEntry) {

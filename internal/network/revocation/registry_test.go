@@ -165,26 +165,50 @@ func TestMalformedOrFutureRevocationIsNotStored(t *testing.T) {
 	require.Contains(t, c.observers[node], [2]string{"eve", ""})
 }
 
-func TestEditThatWaitedAtAnIsolatedNodeIsRefusedAfterARevocation(t *testing.T) {
-	c := startCluster(t, 5)
-	nodes, documentID := c.Nodes(), "team/0"
+func findDocumentOfFirstShard() string {
+	documentID := "team/0"
 	for index := 1; location.HomeShardIndex(location.DocumentKey(documentID)) != 0; index++ {
 		documentID = fmt.Sprint("team/", index)
 	}
-	newAppend := func(clientSeq uint64) *wire.Request {
-		edits := &wire.Append{ClientId: "editor", Subject: "ann", FirstClientSeq: clientSeq, Edits: [][]byte{[]byte("edit")}}
-		return &wire.Request{Operation: &wire.Request_Append{Append: edits}}
+	return documentID
+}
+
+func newAppend(clientSeq uint64, issuedAt int64) *wire.Request {
+	edits := &wire.Append{ClientId: "editor", Subject: "ann", TokenIssuedAt: issuedAt, FirstClientSeq: clientSeq, Edits: [][]byte{fmt.Append(nil, issuedAt)}}
+	return &wire.Request{Operation: &wire.Request_Append{Append: edits}}
+}
+
+func TestEditThatWaitedAtAnIsolatedNodeIsRefusedAfterARevocation(t *testing.T) {
+	c := startCluster(t, 5)
+	nodes, documentID := c.Nodes(), findDocumentOfFirstShard()
+	getTime := func() (unixTime int64) {
+		nodes[9].Do(func() { unixTime = nodes[9].Environment().Clock.WallTime().Unix() })
+		return unixTime
 	}
-	require.Nil(t, c.Submit(nodes[9], documentID, newAppend(1)).Error)
+	issuedAt := getTime()
+	require.Nil(t, c.Submit(nodes[9], documentID, newAppend(1, issuedAt)).Error)
 	partition := c.Isolate(nodes[:2]...)
 	require.Nil(t, c.revokeSubject(nodes[9], "ann", 1))
 	require.Empty(t, c.observers[nodes[0]], "the gateway would refuse the edit")
 	var response *wire.Response
-	testbed.ConnectTo(nodes[0]).Submit(documentID, newAppend(2), func(answer *wire.Response) { response = answer })
+	testbed.ConnectTo(nodes[0]).Submit(documentID, newAppend(2, issuedAt), func(answer *wire.Response) { response = answer })
 	partition.Heal()
 	require.True(t, c.RunUntil(time.Minute, func() bool { return response != nil }))
+	require.Contains(t, response.Error.GetMessage(), "has a revocation")
+	require.True(t, response.Error.IsRetryable())
+
+	require.Nil(t, c.Submit(nodes[0], documentID, newAppend(2, getTime())).Error, "a new token stores other content under that client_seq")
+}
+
+// journal/bugs/revocation-has-gaps.md
+func TestIsolatedOwnerStoresNoEditAfterARevocation(t *testing.T) {
+	c := startCluster(t, 5)
+	nodes, documentID := c.Nodes(), findDocumentOfFirstShard()
+	require.Nil(t, c.Submit(nodes[0], documentID, newAppend(1, 1)).Error)
+	c.Isolate(nodes[:6]...)
+	require.Nil(t, c.revokeSubject(nodes[9], "ann", 1))
 	var symptom error
-	if response.Error == nil {
+	if c.Submit(nodes[0], documentID, newAppend(2, 1)).Error == nil {
 		symptom = errors.New("the owner has stored an edit that was made after the answer to the revocation")
 	}
 	knownbug.ExpectFailure(t, symptom)

@@ -69,6 +69,10 @@ func (w wiring) serveDocument(
 ) {
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Append:
+		if failure := w.revocations.CheckAppend(location.DocumentID(replica.Key()), operation.Append); failure != nil {
+			reply(&wire.Response{Error: failure})
+			return
+		}
 		split.Append(operation.Append, reply)
 		if cost := split.TakeSearchCost(); cost > 0 {
 			w.env.Admission.ChargeShare(admission.Tenant(request.Tenant), cost)

@@ -57,6 +57,18 @@ var unrestricted = &Grant{claims: Claims{Prefix: new(""), Permissions: []Permiss
 // Subject returns the "sub" claim, or "" without one.
 func (g *Grant) Subject() string { return g.claims.Subject }
 
+// GetIssueTime returns wire.Append.TokenIssuedAt. It is 0 for a grant without a subject, which no revocation can name.
+func (g *Grant) GetIssueTime() int64 {
+	switch {
+	case g.claims.Subject == "":
+		return 0
+	case g.claims.IssuedAt == nil:
+		return 1
+	default:
+		return max(1, g.claims.IssuedAt.Unix())
+	}
+}
+
 // Tenant identifies the token's prefix, or else its subject, or else its document. It is equal at all nodes.
 // A node without authentication has only admission.NoTenant.
 func (g *Grant) Tenant() admission.Tenant { return g.tenant }

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,11 +23,51 @@ type Scope struct {
 	IsPrefix bool
 }
 
+// RevocationTimes maps a subject and a prefix to the Unix time up to which the subject's tokens are refused there.
+type RevocationTimes map[string]map[string]int64
+
+// Add replaces the time of subject and prefix.
+func (r RevocationTimes) Add(subject, prefix string, revokedAt int64) {
+	if r[subject] == nil {
+		r[subject] = map[string]int64{}
+	}
+	r[subject][prefix] = revokedAt
+}
+
+// Remove undoes Add.
+func (r RevocationTimes) Remove(subject, prefix string) {
+	if delete(r[subject], prefix); len(r[subject]) == 0 {
+		delete(r, subject)
+	}
+}
+
+// IsRevoked reports whether a revocation in scope covers a token of subject. issuedAt is its Grant.GetIssueTime.
+func (r RevocationTimes) IsRevoked(subject string, issuedAt int64, scope Scope) bool {
+	times := r[subject]
+	if len(times) == 0 {
+		return false
+	}
+	for length := range len(scope.ID) + 1 {
+		if prefix := scope.ID[:length]; PrefixCovers(prefix, scope.ID) {
+			if revokedAt, found := times[prefix]; found && issuedAt <= revokedAt {
+				return true
+			}
+		}
+	}
+	if scope.IsPrefix {
+		for prefix, revokedAt := range times {
+			if issuedAt <= revokedAt && PrefixCovers(scope.ID, prefix) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // revocations is safe for concurrent use. The event loop takes its mutex, and never Verifier.mutex.
 type revocations struct {
 	mutex sync.RWMutex
-	// times maps a subject and a prefix to the Unix time up to which the subject's tokens are refused there.
-	times map[string]map[string]int64
+	times RevocationTimes
 	// dueSubjects maps the Unix time of revocations to their subjects, until one timer has rechecked the watches of those.
 	dueSubjects map[int64]map[string]struct{}
 }
@@ -37,26 +76,8 @@ type revocations struct {
 func (r *revocations) checkGrant(grant *Grant, scope Scope) *protocol.Error {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	times, issuedAt := r.times[grant.Subject()], int64(math.MinInt64)
-	if len(times) == 0 {
-		return nil
-	}
-	if grant.claims.IssuedAt != nil {
-		issuedAt = grant.claims.IssuedAt.Unix()
-	}
-	for length := range len(scope.ID) + 1 {
-		if prefix := scope.ID[:length]; PrefixCovers(prefix, scope.ID) {
-			if revokedAt, found := times[prefix]; found && issuedAt <= revokedAt {
-				return errRevoked
-			}
-		}
-	}
-	if scope.IsPrefix {
-		for prefix, revokedAt := range times {
-			if issuedAt <= revokedAt && PrefixCovers(scope.ID, prefix) {
-				return errRevoked
-			}
-		}
+	if r.times.IsRevoked(grant.Subject(), grant.GetIssueTime(), scope) {
+		return errRevoked
 	}
 	return nil
 }
@@ -67,10 +88,7 @@ func (v *Verifier) AddRevocation(subject, prefix string, revokedAt int64) {
 	r, now := &v.revocations, v.config.ReadClock()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.times[subject] == nil {
-		r.times[subject] = map[string]int64{}
-	}
-	r.times[subject][prefix] = revokedAt
+	r.times.Add(subject, prefix, revokedAt)
 	// Earlier revocations, such as the stored ones at a start, are all due at once and share a timer.
 	second := max(revokedAt, now.Add(-sessionEndDelay).Unix())
 	if r.dueSubjects[second] == nil {
@@ -110,9 +128,7 @@ func (v *Verifier) CheckRevocation(grant *Grant, scope Scope) *protocol.Error {
 func (v *Verifier) RemoveRevocation(subject, prefix string) {
 	v.revocations.mutex.Lock()
 	defer v.revocations.mutex.Unlock()
-	if delete(v.revocations.times[subject], prefix); len(v.revocations.times[subject]) == 0 {
-		delete(v.revocations.times, subject)
-	}
+	v.revocations.times.Remove(subject, prefix)
 }
 
 // checkLifetime refuses a token that could outlive its revocation. A token for metrics alone may last longer.

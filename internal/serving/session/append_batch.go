@@ -40,7 +40,8 @@ func canMerge(first, next *wire.Append) bool {
 	hasCondition := first.ExpectedSeq != nil || next.ExpectedSeq != nil || first.CompactedSize != nil || next.CompactedSize != nil
 	return !hasCondition && next.ClientId == first.ClientId && next.FirstClientSeq == getNextClientSeq(first) &&
 		next.Flags == first.Flags && next.RequiresDocument == first.RequiresDocument && (next.KnownSeq == nil) == (first.KnownSeq == nil) &&
-		next.AllowsAlias == first.AllowsAlias && len(first.Edits)+len(next.Edits) <= service.ClientWindowSize
+		next.AllowsAlias == first.AllowsAlias && next.TokenIssuedAt == first.TokenIssuedAt &&
+		len(first.Edits)+len(next.Edits) <= service.ClientWindowSize
 }
 
 // splitResponse returns the response to the first editCount edits, and removes their acks from response.

@@ -162,7 +162,7 @@ func (d *MergedDocument) checkDependencies(target httpapi.Target, update *yjs.Up
 // submitAppend stores the result of PlanAppend.
 func (h *Handler) submitAppend(ctx context.Context, target httpapi.Target, loaded *loadedDocument, request *wire.Append) (seq uint64, failure *protocol.Error) {
 	request.ClientId, request.FirstClientSeq, request.IsAnonymous = cmp.Or(target.ClientID, service.MakeRequestClientID(rand.Text())), 1, true
-	request.Subject, request.IsBot = target.Subject, target.IsBot
+	request.Subject, request.IsBot, request.TokenIssuedAt = target.Subject, target.IsBot, target.TokenIssuedAt
 	response, failure := h.submitRequest(ctx, target.DocumentID,
 		&wire.Request{HistoryId: loaded.historyID, Operation: &wire.Request_Append{Append: request}})
 	if failure != nil {
