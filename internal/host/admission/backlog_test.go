@@ -84,3 +84,23 @@ func TestBacklogWithoutALimitStartsAtTheRateOfOneCore(t *testing.T) {
 	loop.runFor(backlogCost*6/10, timerLateness)
 	require.True(t, loop.HasShare(floodingTenant))
 }
+
+func TestTenantWhoseCostsAreOverestimatedGetsHalfOfANodeWithSpareTime(t *testing.T) {
+	loop, used := newTestLoop(), time.Duration(0)
+	loop.startTypist(typingTenant)
+	loop.startOwnWork(40*time.Millisecond, 12*time.Millisecond, 40)
+	var submit func()
+	submit = func() {
+		loop.UseShare(floodingTenant, admission.Read, 2*requestCost, func() {
+			loop.Post(admission.Control, func() {
+				loop.now, used = loop.now+requestCost, used+requestCost
+				submit()
+			})
+		})
+	}
+	for range 1000 {
+		submit()
+	}
+	loop.runFor(10*time.Second, 0)
+	require.Greater(t, loop.measureLoad(&used, 20*time.Second), 0.45)
+}
