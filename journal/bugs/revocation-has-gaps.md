@@ -15,7 +15,7 @@ Only gateways check tokens, and an append does not carry the `iat` of its token.
 
 ## Fix
 
-An append of a session or an HTTP request now carries the `iat` of its token, and the owner checks it against its own revocations. The refusal is retryable, because an earlier attempt may be stored.
+An append of a session or an HTTP request, and a snapshot, move or deletion, now carries the `iat` of its token, and the owner checks it against its own revocations. The refusal is retryable, because an earlier attempt may be stored.
 The gateway ends the session when it learns of the revocation, and a client with a new token sends the edit again, so a change of role loses nothing.
 
 ## Cost
@@ -25,7 +25,7 @@ Seven bytes in each append of a token with a subject, and one lookup in a map at
 ## Still open
 
 - An owner that has missed the revocation cannot know of it, and must serve while it reaches its quorum.
-- A y-websocket or Hocuspocus update that is refused goes to the node's queue, which keeps no `iat`. Refusing the queue would lose the updates from before a change of role. Snapshots, deletions and moves carry no `iat` yet.
+- A y-websocket or Hocuspocus update that is refused goes to the node's queue, which keeps no `iat`. Refusing the queue would lose the updates from before a change of role. Copies and compactions carry no `iat`.
 - The second case ends only if nodes refuse every token without `iat`, which the manual allows, or keep revocations for ever. An issuer that sets `iat` is not affected.
 
 ## Test

@@ -79,3 +79,10 @@ func (c *Chunk) CopyWithPairs(pairs []*KeyValue) *Chunk {
 		StateBytes: c.StateBytes, IsKeepalive: c.IsKeepalive,
 	}
 }
+
+// SetToken records the client's token in a request that changes a document. issuedAt is as Append.TokenIssuedAt, which an append uses instead.
+func (r *Request) SetToken(subject string, issuedAt int64) {
+	if issuedAt != 0 && (r.GetSnapshot() != nil || r.GetMove() != nil || r.GetDelete() != nil) {
+		r.Token = &TokenIdentity{Subject: subject, IssuedAt: issuedAt}
+	}
+}

@@ -366,6 +366,8 @@ type Request struct {
 	AcceptsInterim bool `protobuf:"varint,480,opt,name=accepts_interim,json=acceptsInterim,proto3" json:"accepts_interim,omitempty"`
 	// For an operation that may create the document. It needs cluster version 5.
 	Residency *Residency `protobuf:"bytes,500,opt,name=residency,proto3" json:"residency,omitempty"`
+	// Set for a client's Snapshot, Move and Delete, which the owner checks against its own revocations. An Append has its own fields for that.
+	Token *TokenIdentity `protobuf:"bytes,742,opt,name=token,proto3" json:"token,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Append
@@ -559,6 +561,13 @@ func (x *Request) GetAcceptsInterim() bool {
 func (x *Request) GetResidency() *Residency {
 	if x != nil {
 		return x.Residency
+	}
+	return nil
+}
+
+func (x *Request) GetToken() *TokenIdentity {
+	if x != nil {
+		return x.Token
 	}
 	return nil
 }
@@ -1293,6 +1302,59 @@ func (x *Append) GetTokenIssuedAt() int64 {
 	return 0
 }
 
+// TokenIdentity has the claims that a revocation refers to. They are as in Append.
+type TokenIdentity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	IssuedAt      int64                  `protobuf:"varint,2,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenIdentity) Reset() {
+	*x = TokenIdentity{}
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenIdentity) ProtoMessage() {}
+
+func (x *TokenIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenIdentity.ProtoReflect.Descriptor instead.
+func (*TokenIdentity) Descriptor() ([]byte, []int) {
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TokenIdentity) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *TokenIdentity) GetIssuedAt() int64 {
+	if x != nil {
+		return x.IssuedAt
+	}
+	return 0
+}
+
 // RequestAttempt relates the attempts of a client's request that has no client_id, and that may be repeated at any node.
 type RequestAttempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1315,7 +1377,7 @@ type RequestAttempt struct {
 
 func (x *RequestAttempt) Reset() {
 	*x = RequestAttempt{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1389,7 @@ func (x *RequestAttempt) String() string {
 func (*RequestAttempt) ProtoMessage() {}
 
 func (x *RequestAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[5]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1402,7 @@ func (x *RequestAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestAttempt.ProtoReflect.Descriptor instead.
 func (*RequestAttempt) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RequestAttempt) GetRequestHash() uint64 {
@@ -1400,7 +1462,7 @@ type AttemptResult struct {
 
 func (x *AttemptResult) Reset() {
 	*x = AttemptResult{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1474,7 @@ func (x *AttemptResult) String() string {
 func (*AttemptResult) ProtoMessage() {}
 
 func (x *AttemptResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[6]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1487,7 @@ func (x *AttemptResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptResult.ProtoReflect.Descriptor instead.
 func (*AttemptResult) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{6}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AttemptResult) GetMayBeApplied() bool {
@@ -1460,7 +1522,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1534,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[7]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1547,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{7}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Parking) GetRequiredStateVector() []byte {
@@ -1509,7 +1571,7 @@ type ParkedUpdate struct {
 
 func (x *ParkedUpdate) Reset() {
 	*x = ParkedUpdate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1583,7 @@ func (x *ParkedUpdate) String() string {
 func (*ParkedUpdate) ProtoMessage() {}
 
 func (x *ParkedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[8]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1596,7 @@ func (x *ParkedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedUpdate.ProtoReflect.Descriptor instead.
 func (*ParkedUpdate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{8}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ParkedUpdate) GetClientId() string {
@@ -1583,7 +1645,7 @@ type SnapshotGuard struct {
 
 func (x *SnapshotGuard) Reset() {
 	*x = SnapshotGuard{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1657,7 @@ func (x *SnapshotGuard) String() string {
 func (*SnapshotGuard) ProtoMessage() {}
 
 func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[9]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1670,7 @@ func (x *SnapshotGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotGuard.ProtoReflect.Descriptor instead.
 func (*SnapshotGuard) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{9}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotGuard) GetSeq() uint64 {
@@ -1657,7 +1719,7 @@ type CompactedSize struct {
 
 func (x *CompactedSize) Reset() {
 	*x = CompactedSize{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1731,7 @@ func (x *CompactedSize) String() string {
 func (*CompactedSize) ProtoMessage() {}
 
 func (x *CompactedSize) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[10]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1744,7 @@ func (x *CompactedSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactedSize.ProtoReflect.Descriptor instead.
 func (*CompactedSize) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{10}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompactedSize) GetSeq() uint64 {
@@ -1730,7 +1792,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1804,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[11]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1817,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{11}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Read) GetAfter() uint64 {
@@ -1853,7 +1915,7 @@ type HistoryRead struct {
 
 func (x *HistoryRead) Reset() {
 	*x = HistoryRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1927,7 @@ func (x *HistoryRead) String() string {
 func (*HistoryRead) ProtoMessage() {}
 
 func (x *HistoryRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[12]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1940,7 @@ func (x *HistoryRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRead.ProtoReflect.Descriptor instead.
 func (*HistoryRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{12}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryRead) GetAtSeq() uint64 {
@@ -1949,7 +2011,7 @@ type HistoryHead struct {
 
 func (x *HistoryHead) Reset() {
 	*x = HistoryHead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2023,7 @@ func (x *HistoryHead) String() string {
 func (*HistoryHead) ProtoMessage() {}
 
 func (x *HistoryHead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[13]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2036,7 @@ func (x *HistoryHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryHead.ProtoReflect.Descriptor instead.
 func (*HistoryHead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{13}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryHead) GetSeq() uint64 {
@@ -2080,7 +2142,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2154,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[14]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2167,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{14}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Version) GetSeq() uint64 {
@@ -2148,7 +2210,7 @@ type CachedContent struct {
 
 func (x *CachedContent) Reset() {
 	*x = CachedContent{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2222,7 @@ func (x *CachedContent) String() string {
 func (*CachedContent) ProtoMessage() {}
 
 func (x *CachedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[15]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2235,7 @@ func (x *CachedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedContent.ProtoReflect.Descriptor instead.
 func (*CachedContent) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{15}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CachedContent) GetHistoryId() uint64 {
@@ -2229,7 +2291,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2303,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[16]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2316,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{16}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fragment) GetOffset() uint64 {
@@ -2294,7 +2356,7 @@ type ContentChunk struct {
 
 func (x *ContentChunk) Reset() {
 	*x = ContentChunk{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2368,7 @@ func (x *ContentChunk) String() string {
 func (*ContentChunk) ProtoMessage() {}
 
 func (x *ContentChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[17]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2381,7 @@ func (x *ContentChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChunk.ProtoReflect.Descriptor instead.
 func (*ContentChunk) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{17}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ContentChunk) GetTransferId() uint64 {
@@ -2395,7 +2457,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2469,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[18]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2482,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{18}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Snapshot) GetSeq() uint64 {
@@ -2472,7 +2534,7 @@ type SnapshotBase struct {
 
 func (x *SnapshotBase) Reset() {
 	*x = SnapshotBase{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2546,7 @@ func (x *SnapshotBase) String() string {
 func (*SnapshotBase) ProtoMessage() {}
 
 func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[19]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2559,7 @@ func (x *SnapshotBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBase.ProtoReflect.Descriptor instead.
 func (*SnapshotBase) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{19}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotBase) GetSeq() uint64 {
@@ -2526,7 +2588,7 @@ type CompactionSource struct {
 
 func (x *CompactionSource) Reset() {
 	*x = CompactionSource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2600,7 @@ func (x *CompactionSource) String() string {
 func (*CompactionSource) ProtoMessage() {}
 
 func (x *CompactionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[20]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2613,7 @@ func (x *CompactionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionSource.ProtoReflect.Descriptor instead.
 func (*CompactionSource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{20}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CompactionSource) GetSnapshotIndex() uint64 {
@@ -2579,7 +2641,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2653,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[21]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2666,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{21}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Create) GetCompletesId() bool {
@@ -2623,7 +2685,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2697,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[22]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2710,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{22}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
 }
 
 // Locate returns the location record, confirmed by the owner.
@@ -2663,7 +2725,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2737,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[23]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2750,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{23}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Locate) GetStartsAttempt() bool {
@@ -2708,7 +2770,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2782,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[24]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2795,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{24}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Move) GetSite() string {
@@ -2754,7 +2816,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2828,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[25]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2841,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{25}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Relocate) GetReplicaId() uint64 {
@@ -2830,7 +2892,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2904,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[26]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2917,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{26}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardCommand) GetCreate() *KeyedRecord {
@@ -2955,7 +3017,7 @@ type DeletionMark struct {
 
 func (x *DeletionMark) Reset() {
 	*x = DeletionMark{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3029,7 @@ func (x *DeletionMark) String() string {
 func (*DeletionMark) ProtoMessage() {}
 
 func (x *DeletionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[27]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3042,7 @@ func (x *DeletionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionMark.ProtoReflect.Descriptor instead.
 func (*DeletionMark) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{27}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeletionMark) GetName() string {
@@ -3017,7 +3079,7 @@ type StopRegistration struct {
 
 func (x *StopRegistration) Reset() {
 	*x = StopRegistration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3091,7 @@ func (x *StopRegistration) String() string {
 func (*StopRegistration) ProtoMessage() {}
 
 func (x *StopRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[28]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3104,7 @@ func (x *StopRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRegistration.ProtoReflect.Descriptor instead.
 func (*StopRegistration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{28}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StopRegistration) GetNodeName() string {
@@ -3077,7 +3139,7 @@ type VerifiedShardCommand struct {
 
 func (x *VerifiedShardCommand) Reset() {
 	*x = VerifiedShardCommand{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3151,7 @@ func (x *VerifiedShardCommand) String() string {
 func (*VerifiedShardCommand) ProtoMessage() {}
 
 func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[29]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3164,7 @@ func (x *VerifiedShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VerifiedShardCommand) GetUpdates() []*VerifiedShardCommand_Update {
@@ -3129,7 +3191,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3203,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[30]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3216,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardRead) GetKey() string {
@@ -3176,7 +3238,7 @@ type ShardBatchRead struct {
 
 func (x *ShardBatchRead) Reset() {
 	*x = ShardBatchRead{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3250,7 @@ func (x *ShardBatchRead) String() string {
 func (*ShardBatchRead) ProtoMessage() {}
 
 func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[31]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3263,7 @@ func (x *ShardBatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBatchRead.ProtoReflect.Descriptor instead.
 func (*ShardBatchRead) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{31}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardBatchRead) GetItems() []*KnownConfiguration {
@@ -3227,7 +3289,7 @@ type KnownConfiguration struct {
 
 func (x *KnownConfiguration) Reset() {
 	*x = KnownConfiguration{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3301,7 @@ func (x *KnownConfiguration) String() string {
 func (*KnownConfiguration) ProtoMessage() {}
 
 func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[32]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3314,7 @@ func (x *KnownConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownConfiguration.ProtoReflect.Descriptor instead.
 func (*KnownConfiguration) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{32}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KnownConfiguration) GetKey() string {
@@ -3307,7 +3369,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3381,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[33]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3394,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{33}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardList) GetAfterKey() string {
@@ -3355,7 +3417,7 @@ type ShardListing struct {
 
 func (x *ShardListing) Reset() {
 	*x = ShardListing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3429,7 @@ func (x *ShardListing) String() string {
 func (*ShardListing) ProtoMessage() {}
 
 func (x *ShardListing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[34]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3442,7 @@ func (x *ShardListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardListing.ProtoReflect.Descriptor instead.
 func (*ShardListing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{34}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardListing) GetRecords() []*KeyedRecord {
@@ -3421,7 +3483,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3495,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[35]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3508,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{35}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Backup) GetAfterClientId() string {
@@ -3486,7 +3548,7 @@ type ClientHistory struct {
 
 func (x *ClientHistory) Reset() {
 	*x = ClientHistory{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3560,7 @@ func (x *ClientHistory) String() string {
 func (*ClientHistory) ProtoMessage() {}
 
 func (x *ClientHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[36]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3573,7 @@ func (x *ClientHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientHistory.ProtoReflect.Descriptor instead.
 func (*ClientHistory) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{36}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClientHistory) GetClientId() string {
@@ -3584,7 +3646,7 @@ type DocumentPart struct {
 
 func (x *DocumentPart) Reset() {
 	*x = DocumentPart{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3658,7 @@ func (x *DocumentPart) String() string {
 func (*DocumentPart) ProtoMessage() {}
 
 func (x *DocumentPart) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[37]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3671,7 @@ func (x *DocumentPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentPart.ProtoReflect.Descriptor instead.
 func (*DocumentPart) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{37}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DocumentPart) GetClients() []*ClientHistory {
@@ -3688,7 +3750,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3762,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[38]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3775,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{38}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Restore) GetRestoreId() uint64 {
@@ -3798,7 +3860,7 @@ type CopySource struct {
 
 func (x *CopySource) Reset() {
 	*x = CopySource{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +3872,7 @@ func (x *CopySource) String() string {
 func (*CopySource) ProtoMessage() {}
 
 func (x *CopySource) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[39]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +3885,7 @@ func (x *CopySource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopySource.ProtoReflect.Descriptor instead.
 func (*CopySource) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{39}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CopySource) GetDocumentIdHash() uint64 {
@@ -3861,7 +3923,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +3935,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[40]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +3948,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{40}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RestoreStatus) GetLastPart() *Restore {
@@ -4001,7 +4063,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4075,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[41]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4088,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{41}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Response) GetError() *Error {
@@ -4343,7 +4405,7 @@ type ReadRange struct {
 
 func (x *ReadRange) Reset() {
 	*x = ReadRange{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4417,7 @@ func (x *ReadRange) String() string {
 func (*ReadRange) ProtoMessage() {}
 
 func (x *ReadRange) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[42]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4430,7 @@ func (x *ReadRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRange.ProtoReflect.Descriptor instead.
 func (*ReadRange) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{42}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadRange) GetSnapshotIndex() uint64 {
@@ -4405,7 +4467,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4479,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[43]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4492,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{43}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Timing) GetRoute() []string {
@@ -4463,7 +4525,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4537,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[44]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4488,7 +4550,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{44}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Ack) GetFirstSeq() uint64 {
@@ -4549,7 +4611,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4623,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[45]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4636,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{45}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Edit) GetSeq() uint64 {
@@ -4630,7 +4692,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4642,7 +4704,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[46]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4655,7 +4717,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{46}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Ancestor) GetHistoryId() uint64 {
@@ -4704,7 +4766,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +4778,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[47]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +4791,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{47}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Page) GetSeq() uint64 {
@@ -4842,7 +4904,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4854,7 +4916,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[48]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4867,7 +4929,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{48}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -4941,7 +5003,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[49]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4953,7 +5015,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[49]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4966,7 +5028,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{49}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -5071,7 +5133,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[50]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5083,7 +5145,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[50]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5096,7 +5158,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{50}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Interest) GetTier() Tier {
@@ -5175,7 +5237,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[51]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5187,7 +5249,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[51]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5200,7 +5262,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{51}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Delivery) GetTier() Tier {
@@ -5256,7 +5318,7 @@ type VerifiedShardCommand_Update struct {
 
 func (x *VerifiedShardCommand_Update) Reset() {
 	*x = VerifiedShardCommand_Update{}
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[52]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5268,7 +5330,7 @@ func (x *VerifiedShardCommand_Update) String() string {
 func (*VerifiedShardCommand_Update) ProtoMessage() {}
 
 func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_bivane_wire_v1_request_proto_msgTypes[52]
+	mi := &file_bivane_wire_v1_request_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5281,7 +5343,7 @@ func (x *VerifiedShardCommand_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedShardCommand_Update.ProtoReflect.Descriptor instead.
 func (*VerifiedShardCommand_Update) Descriptor() ([]byte, []int) {
-	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{29, 0}
+	return file_bivane_wire_v1_request_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *VerifiedShardCommand_Update) GetKey() string {
@@ -5302,7 +5364,7 @@ var File_bivane_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xf3\x0e\n" +
+	"\x1cbivane/wire/v1/request.proto\x12\x0ebivane.wire.v1\x1a\x1cbivane/wire/v1/listing.proto\x1a\x1dbivane/wire/v1/location.proto\"\xa9\x0f\n" +
 	"\aRequest\x12!\n" +
 	"\ffrom_gateway\x18\x01 \x01(\bR\vfromGateway\x12\x1e\n" +
 	"\n" +
@@ -5331,7 +5393,8 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"request_id\x18. \x01(\x06R\trequestId\x12\x17\n" +
 	"\x06tenant\x18\x98\x02 \x01(\aR\x06tenant\x12(\n" +
 	"\x0faccepts_interim\x18\xe0\x03 \x01(\bR\x0eacceptsInterim\x128\n" +
-	"\tresidency\x18\xf4\x03 \x01(\v2\x19.bivane.wire.v1.ResidencyR\tresidency\x120\n" +
+	"\tresidency\x18\xf4\x03 \x01(\v2\x19.bivane.wire.v1.ResidencyR\tresidency\x124\n" +
+	"\x05token\x18\xe6\x05 \x01(\v2\x1d.bivane.wire.v1.TokenIdentityR\x05token\x120\n" +
 	"\x06append\x18\b \x01(\v2\x16.bivane.wire.v1.AppendH\x00R\x06append\x12*\n" +
 	"\x04read\x18\t \x01(\v2\x14.bivane.wire.v1.ReadH\x00R\x04read\x126\n" +
 	"\bsnapshot\x18\n" +
@@ -5398,7 +5461,10 @@ const file_bivane_wire_v1_request_proto_rawDesc = "" +
 	"\x0ftoken_issued_at\x18\xe6\x05 \x01(\x03R\rtokenIssuedAtB\x0f\n" +
 	"\r_expected_seqB\f\n" +
 	"\n" +
-	"_known_seq\"\xeb\x01\n" +
+	"_known_seq\"F\n" +
+	"\rTokenIdentity\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1b\n" +
+	"\tissued_at\x18\x02 \x01(\x03R\bissuedAt\"\xeb\x01\n" +
 	"\x0eRequestAttempt\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\x06R\vrequestHash\x12\x1f\n" +
 	"\vfence_count\x18\x02 \x01(\x04R\n" +
@@ -5835,7 +5901,7 @@ func file_bivane_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_bivane_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_bivane_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(AttemptCommand)(0),                 // 0: bivane.wire.v1.AttemptCommand
 	(DocumentFlag)(0),                   // 1: bivane.wire.v1.DocumentFlag
@@ -5846,150 +5912,152 @@ var file_bivane_wire_v1_request_proto_goTypes = []any{
 	(*Revoke)(nil),                      // 6: bivane.wire.v1.Revoke
 	(*EarlyRead)(nil),                   // 7: bivane.wire.v1.EarlyRead
 	(*Append)(nil),                      // 8: bivane.wire.v1.Append
-	(*RequestAttempt)(nil),              // 9: bivane.wire.v1.RequestAttempt
-	(*AttemptResult)(nil),               // 10: bivane.wire.v1.AttemptResult
-	(*Parking)(nil),                     // 11: bivane.wire.v1.Parking
-	(*ParkedUpdate)(nil),                // 12: bivane.wire.v1.ParkedUpdate
-	(*SnapshotGuard)(nil),               // 13: bivane.wire.v1.SnapshotGuard
-	(*CompactedSize)(nil),               // 14: bivane.wire.v1.CompactedSize
-	(*Read)(nil),                        // 15: bivane.wire.v1.Read
-	(*HistoryRead)(nil),                 // 16: bivane.wire.v1.HistoryRead
-	(*HistoryHead)(nil),                 // 17: bivane.wire.v1.HistoryHead
-	(*Version)(nil),                     // 18: bivane.wire.v1.Version
-	(*CachedContent)(nil),               // 19: bivane.wire.v1.CachedContent
-	(*Fragment)(nil),                    // 20: bivane.wire.v1.Fragment
-	(*ContentChunk)(nil),                // 21: bivane.wire.v1.ContentChunk
-	(*Snapshot)(nil),                    // 22: bivane.wire.v1.Snapshot
-	(*SnapshotBase)(nil),                // 23: bivane.wire.v1.SnapshotBase
-	(*CompactionSource)(nil),            // 24: bivane.wire.v1.CompactionSource
-	(*Create)(nil),                      // 25: bivane.wire.v1.Create
-	(*Delete)(nil),                      // 26: bivane.wire.v1.Delete
-	(*Locate)(nil),                      // 27: bivane.wire.v1.Locate
-	(*Move)(nil),                        // 28: bivane.wire.v1.Move
-	(*Relocate)(nil),                    // 29: bivane.wire.v1.Relocate
-	(*ShardCommand)(nil),                // 30: bivane.wire.v1.ShardCommand
-	(*DeletionMark)(nil),                // 31: bivane.wire.v1.DeletionMark
-	(*StopRegistration)(nil),            // 32: bivane.wire.v1.StopRegistration
-	(*VerifiedShardCommand)(nil),        // 33: bivane.wire.v1.VerifiedShardCommand
-	(*ShardRead)(nil),                   // 34: bivane.wire.v1.ShardRead
-	(*ShardBatchRead)(nil),              // 35: bivane.wire.v1.ShardBatchRead
-	(*KnownConfiguration)(nil),          // 36: bivane.wire.v1.KnownConfiguration
-	(*ShardList)(nil),                   // 37: bivane.wire.v1.ShardList
-	(*ShardListing)(nil),                // 38: bivane.wire.v1.ShardListing
-	(*Backup)(nil),                      // 39: bivane.wire.v1.Backup
-	(*ClientHistory)(nil),               // 40: bivane.wire.v1.ClientHistory
-	(*DocumentPart)(nil),                // 41: bivane.wire.v1.DocumentPart
-	(*Restore)(nil),                     // 42: bivane.wire.v1.Restore
-	(*CopySource)(nil),                  // 43: bivane.wire.v1.CopySource
-	(*RestoreStatus)(nil),               // 44: bivane.wire.v1.RestoreStatus
-	(*Response)(nil),                    // 45: bivane.wire.v1.Response
-	(*ReadRange)(nil),                   // 46: bivane.wire.v1.ReadRange
-	(*Timing)(nil),                      // 47: bivane.wire.v1.Timing
-	(*Ack)(nil),                         // 48: bivane.wire.v1.Ack
-	(*Edit)(nil),                        // 49: bivane.wire.v1.Edit
-	(*Ancestor)(nil),                    // 50: bivane.wire.v1.Ancestor
-	(*Page)(nil),                        // 51: bivane.wire.v1.Page
-	(*Location)(nil),                    // 52: bivane.wire.v1.Location
-	(*Error)(nil),                       // 53: bivane.wire.v1.Error
-	(*Interest)(nil),                    // 54: bivane.wire.v1.Interest
-	(*Delivery)(nil),                    // 55: bivane.wire.v1.Delivery
-	(*VerifiedShardCommand_Update)(nil), // 56: bivane.wire.v1.VerifiedShardCommand.Update
-	(*PublishSummaries)(nil),            // 57: bivane.wire.v1.PublishSummaries
-	(*Summarize)(nil),                   // 58: bivane.wire.v1.Summarize
-	(*ListDocuments)(nil),               // 59: bivane.wire.v1.ListDocuments
-	(*ReadChanges)(nil),                 // 60: bivane.wire.v1.ReadChanges
-	(*Node)(nil),                        // 61: bivane.wire.v1.Node
-	(*KeyedRecord)(nil),                 // 62: bivane.wire.v1.KeyedRecord
-	(*Record)(nil),                      // 63: bivane.wire.v1.Record
-	(*Summary)(nil),                     // 64: bivane.wire.v1.Summary
-	(*SummaryPage)(nil),                 // 65: bivane.wire.v1.SummaryPage
+	(*TokenIdentity)(nil),               // 9: bivane.wire.v1.TokenIdentity
+	(*RequestAttempt)(nil),              // 10: bivane.wire.v1.RequestAttempt
+	(*AttemptResult)(nil),               // 11: bivane.wire.v1.AttemptResult
+	(*Parking)(nil),                     // 12: bivane.wire.v1.Parking
+	(*ParkedUpdate)(nil),                // 13: bivane.wire.v1.ParkedUpdate
+	(*SnapshotGuard)(nil),               // 14: bivane.wire.v1.SnapshotGuard
+	(*CompactedSize)(nil),               // 15: bivane.wire.v1.CompactedSize
+	(*Read)(nil),                        // 16: bivane.wire.v1.Read
+	(*HistoryRead)(nil),                 // 17: bivane.wire.v1.HistoryRead
+	(*HistoryHead)(nil),                 // 18: bivane.wire.v1.HistoryHead
+	(*Version)(nil),                     // 19: bivane.wire.v1.Version
+	(*CachedContent)(nil),               // 20: bivane.wire.v1.CachedContent
+	(*Fragment)(nil),                    // 21: bivane.wire.v1.Fragment
+	(*ContentChunk)(nil),                // 22: bivane.wire.v1.ContentChunk
+	(*Snapshot)(nil),                    // 23: bivane.wire.v1.Snapshot
+	(*SnapshotBase)(nil),                // 24: bivane.wire.v1.SnapshotBase
+	(*CompactionSource)(nil),            // 25: bivane.wire.v1.CompactionSource
+	(*Create)(nil),                      // 26: bivane.wire.v1.Create
+	(*Delete)(nil),                      // 27: bivane.wire.v1.Delete
+	(*Locate)(nil),                      // 28: bivane.wire.v1.Locate
+	(*Move)(nil),                        // 29: bivane.wire.v1.Move
+	(*Relocate)(nil),                    // 30: bivane.wire.v1.Relocate
+	(*ShardCommand)(nil),                // 31: bivane.wire.v1.ShardCommand
+	(*DeletionMark)(nil),                // 32: bivane.wire.v1.DeletionMark
+	(*StopRegistration)(nil),            // 33: bivane.wire.v1.StopRegistration
+	(*VerifiedShardCommand)(nil),        // 34: bivane.wire.v1.VerifiedShardCommand
+	(*ShardRead)(nil),                   // 35: bivane.wire.v1.ShardRead
+	(*ShardBatchRead)(nil),              // 36: bivane.wire.v1.ShardBatchRead
+	(*KnownConfiguration)(nil),          // 37: bivane.wire.v1.KnownConfiguration
+	(*ShardList)(nil),                   // 38: bivane.wire.v1.ShardList
+	(*ShardListing)(nil),                // 39: bivane.wire.v1.ShardListing
+	(*Backup)(nil),                      // 40: bivane.wire.v1.Backup
+	(*ClientHistory)(nil),               // 41: bivane.wire.v1.ClientHistory
+	(*DocumentPart)(nil),                // 42: bivane.wire.v1.DocumentPart
+	(*Restore)(nil),                     // 43: bivane.wire.v1.Restore
+	(*CopySource)(nil),                  // 44: bivane.wire.v1.CopySource
+	(*RestoreStatus)(nil),               // 45: bivane.wire.v1.RestoreStatus
+	(*Response)(nil),                    // 46: bivane.wire.v1.Response
+	(*ReadRange)(nil),                   // 47: bivane.wire.v1.ReadRange
+	(*Timing)(nil),                      // 48: bivane.wire.v1.Timing
+	(*Ack)(nil),                         // 49: bivane.wire.v1.Ack
+	(*Edit)(nil),                        // 50: bivane.wire.v1.Edit
+	(*Ancestor)(nil),                    // 51: bivane.wire.v1.Ancestor
+	(*Page)(nil),                        // 52: bivane.wire.v1.Page
+	(*Location)(nil),                    // 53: bivane.wire.v1.Location
+	(*Error)(nil),                       // 54: bivane.wire.v1.Error
+	(*Interest)(nil),                    // 55: bivane.wire.v1.Interest
+	(*Delivery)(nil),                    // 56: bivane.wire.v1.Delivery
+	(*VerifiedShardCommand_Update)(nil), // 57: bivane.wire.v1.VerifiedShardCommand.Update
+	(*PublishSummaries)(nil),            // 58: bivane.wire.v1.PublishSummaries
+	(*Summarize)(nil),                   // 59: bivane.wire.v1.Summarize
+	(*ListDocuments)(nil),               // 60: bivane.wire.v1.ListDocuments
+	(*ReadChanges)(nil),                 // 61: bivane.wire.v1.ReadChanges
+	(*Node)(nil),                        // 62: bivane.wire.v1.Node
+	(*KeyedRecord)(nil),                 // 63: bivane.wire.v1.KeyedRecord
+	(*Record)(nil),                      // 64: bivane.wire.v1.Record
+	(*Summary)(nil),                     // 65: bivane.wire.v1.Summary
+	(*SummaryPage)(nil),                 // 66: bivane.wire.v1.SummaryPage
 }
 var file_bivane_wire_v1_request_proto_depIdxs = []int32{
 	5,  // 0: bivane.wire.v1.Request.residency:type_name -> bivane.wire.v1.Residency
-	8,  // 1: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
-	15, // 2: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
-	22, // 3: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
-	25, // 4: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
-	26, // 5: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
-	27, // 6: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
-	28, // 7: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
-	30, // 8: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
-	34, // 9: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
-	35, // 10: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
-	37, // 11: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
-	42, // 12: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
-	29, // 13: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
-	57, // 14: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
-	58, // 15: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
-	59, // 16: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
-	60, // 17: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
-	16, // 18: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
-	46, // 19: bivane.wire.v1.Request.read_range:type_name -> bivane.wire.v1.ReadRange
-	6,  // 20: bivane.wire.v1.Request.revoke:type_name -> bivane.wire.v1.Revoke
-	4,  // 21: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
-	14, // 22: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
-	13, // 23: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
-	11, // 24: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
-	9,  // 25: bivane.wire.v1.Append.attempt:type_name -> bivane.wire.v1.RequestAttempt
-	0,  // 26: bivane.wire.v1.RequestAttempt.command:type_name -> bivane.wire.v1.AttemptCommand
-	23, // 27: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
-	54, // 28: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
-	19, // 29: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
-	39, // 30: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
-	50, // 31: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
-	51, // 32: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
-	20, // 33: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
-	53, // 34: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
-	24, // 35: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
-	23, // 36: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
-	61, // 37: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
-	62, // 38: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
-	62, // 39: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
-	62, // 40: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
-	63, // 41: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
-	64, // 42: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
-	32, // 43: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
-	31, // 44: bivane.wire.v1.ShardCommand.deletion_mark:type_name -> bivane.wire.v1.DeletionMark
-	56, // 45: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
-	36, // 46: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
-	62, // 47: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
-	40, // 48: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
-	22, // 49: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
-	49, // 50: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
-	12, // 51: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	41, // 52: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
-	43, // 53: bivane.wire.v1.Restore.source:type_name -> bivane.wire.v1.CopySource
-	42, // 54: bivane.wire.v1.RestoreStatus.last_part:type_name -> bivane.wire.v1.Restore
-	53, // 55: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
-	63, // 56: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
-	48, // 57: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
-	51, // 58: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
-	52, // 59: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
-	63, // 60: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
-	20, // 61: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
-	38, // 62: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
-	40, // 63: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
-	39, // 64: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
-	44, // 65: bivane.wire.v1.Response.restore_status:type_name -> bivane.wire.v1.RestoreStatus
-	12, // 66: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
-	65, // 67: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
-	17, // 68: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
-	18, // 69: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
-	47, // 70: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
-	10, // 71: bivane.wire.v1.Response.attempt_result:type_name -> bivane.wire.v1.AttemptResult
-	22, // 72: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
-	49, // 73: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
-	63, // 74: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
-	2,  // 75: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
-	3,  // 76: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
-	3,  // 77: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
-	51, // 78: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
-	53, // 79: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	9,  // 1: bivane.wire.v1.Request.token:type_name -> bivane.wire.v1.TokenIdentity
+	8,  // 2: bivane.wire.v1.Request.append:type_name -> bivane.wire.v1.Append
+	16, // 3: bivane.wire.v1.Request.read:type_name -> bivane.wire.v1.Read
+	23, // 4: bivane.wire.v1.Request.snapshot:type_name -> bivane.wire.v1.Snapshot
+	26, // 5: bivane.wire.v1.Request.create:type_name -> bivane.wire.v1.Create
+	27, // 6: bivane.wire.v1.Request.delete:type_name -> bivane.wire.v1.Delete
+	28, // 7: bivane.wire.v1.Request.locate:type_name -> bivane.wire.v1.Locate
+	29, // 8: bivane.wire.v1.Request.move:type_name -> bivane.wire.v1.Move
+	31, // 9: bivane.wire.v1.Request.shard_command:type_name -> bivane.wire.v1.ShardCommand
+	35, // 10: bivane.wire.v1.Request.shard_read:type_name -> bivane.wire.v1.ShardRead
+	36, // 11: bivane.wire.v1.Request.shard_batch_read:type_name -> bivane.wire.v1.ShardBatchRead
+	38, // 12: bivane.wire.v1.Request.shard_list:type_name -> bivane.wire.v1.ShardList
+	43, // 13: bivane.wire.v1.Request.restore:type_name -> bivane.wire.v1.Restore
+	30, // 14: bivane.wire.v1.Request.relocate:type_name -> bivane.wire.v1.Relocate
+	58, // 15: bivane.wire.v1.Request.publish_summaries:type_name -> bivane.wire.v1.PublishSummaries
+	59, // 16: bivane.wire.v1.Request.summarize:type_name -> bivane.wire.v1.Summarize
+	60, // 17: bivane.wire.v1.Request.list_documents:type_name -> bivane.wire.v1.ListDocuments
+	61, // 18: bivane.wire.v1.Request.read_changes:type_name -> bivane.wire.v1.ReadChanges
+	17, // 19: bivane.wire.v1.Request.history_read:type_name -> bivane.wire.v1.HistoryRead
+	47, // 20: bivane.wire.v1.Request.read_range:type_name -> bivane.wire.v1.ReadRange
+	6,  // 21: bivane.wire.v1.Request.revoke:type_name -> bivane.wire.v1.Revoke
+	4,  // 22: bivane.wire.v1.EarlyRead.request:type_name -> bivane.wire.v1.Request
+	15, // 23: bivane.wire.v1.Append.compacted_size:type_name -> bivane.wire.v1.CompactedSize
+	14, // 24: bivane.wire.v1.Append.snapshot_guard:type_name -> bivane.wire.v1.SnapshotGuard
+	12, // 25: bivane.wire.v1.Append.parking:type_name -> bivane.wire.v1.Parking
+	10, // 26: bivane.wire.v1.Append.attempt:type_name -> bivane.wire.v1.RequestAttempt
+	0,  // 27: bivane.wire.v1.RequestAttempt.command:type_name -> bivane.wire.v1.AttemptCommand
+	24, // 28: bivane.wire.v1.SnapshotGuard.base:type_name -> bivane.wire.v1.SnapshotBase
+	55, // 29: bivane.wire.v1.Read.subscribe:type_name -> bivane.wire.v1.Interest
+	20, // 30: bivane.wire.v1.Read.cached:type_name -> bivane.wire.v1.CachedContent
+	40, // 31: bivane.wire.v1.Read.backup:type_name -> bivane.wire.v1.Backup
+	51, // 32: bivane.wire.v1.HistoryHead.ancestors:type_name -> bivane.wire.v1.Ancestor
+	52, // 33: bivane.wire.v1.ContentChunk.page:type_name -> bivane.wire.v1.Page
+	21, // 34: bivane.wire.v1.ContentChunk.fragment:type_name -> bivane.wire.v1.Fragment
+	54, // 35: bivane.wire.v1.ContentChunk.error:type_name -> bivane.wire.v1.Error
+	25, // 36: bivane.wire.v1.Snapshot.source:type_name -> bivane.wire.v1.CompactionSource
+	24, // 37: bivane.wire.v1.Snapshot.base:type_name -> bivane.wire.v1.SnapshotBase
+	62, // 38: bivane.wire.v1.Relocate.destination:type_name -> bivane.wire.v1.Node
+	63, // 39: bivane.wire.v1.ShardCommand.create:type_name -> bivane.wire.v1.KeyedRecord
+	63, // 40: bivane.wire.v1.ShardCommand.abort:type_name -> bivane.wire.v1.KeyedRecord
+	63, // 41: bivane.wire.v1.ShardCommand.updates:type_name -> bivane.wire.v1.KeyedRecord
+	64, // 42: bivane.wire.v1.ShardCommand.replaced:type_name -> bivane.wire.v1.Record
+	65, // 43: bivane.wire.v1.ShardCommand.summaries:type_name -> bivane.wire.v1.Summary
+	33, // 44: bivane.wire.v1.ShardCommand.stop:type_name -> bivane.wire.v1.StopRegistration
+	32, // 45: bivane.wire.v1.ShardCommand.deletion_mark:type_name -> bivane.wire.v1.DeletionMark
+	57, // 46: bivane.wire.v1.VerifiedShardCommand.updates:type_name -> bivane.wire.v1.VerifiedShardCommand.Update
+	37, // 47: bivane.wire.v1.ShardBatchRead.items:type_name -> bivane.wire.v1.KnownConfiguration
+	63, // 48: bivane.wire.v1.ShardListing.records:type_name -> bivane.wire.v1.KeyedRecord
+	41, // 49: bivane.wire.v1.DocumentPart.clients:type_name -> bivane.wire.v1.ClientHistory
+	23, // 50: bivane.wire.v1.DocumentPart.snapshot:type_name -> bivane.wire.v1.Snapshot
+	50, // 51: bivane.wire.v1.DocumentPart.edits:type_name -> bivane.wire.v1.Edit
+	13, // 52: bivane.wire.v1.DocumentPart.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	42, // 53: bivane.wire.v1.Restore.part:type_name -> bivane.wire.v1.DocumentPart
+	44, // 54: bivane.wire.v1.Restore.source:type_name -> bivane.wire.v1.CopySource
+	43, // 55: bivane.wire.v1.RestoreStatus.last_part:type_name -> bivane.wire.v1.Restore
+	54, // 56: bivane.wire.v1.Response.error:type_name -> bivane.wire.v1.Error
+	64, // 57: bivane.wire.v1.Response.record:type_name -> bivane.wire.v1.Record
+	49, // 58: bivane.wire.v1.Response.acks:type_name -> bivane.wire.v1.Ack
+	52, // 59: bivane.wire.v1.Response.page:type_name -> bivane.wire.v1.Page
+	53, // 60: bivane.wire.v1.Response.location:type_name -> bivane.wire.v1.Location
+	64, // 61: bivane.wire.v1.Response.registered:type_name -> bivane.wire.v1.Record
+	21, // 62: bivane.wire.v1.Response.fragment:type_name -> bivane.wire.v1.Fragment
+	39, // 63: bivane.wire.v1.Response.listing:type_name -> bivane.wire.v1.ShardListing
+	41, // 64: bivane.wire.v1.Response.clients:type_name -> bivane.wire.v1.ClientHistory
+	40, // 65: bivane.wire.v1.Response.next_backup:type_name -> bivane.wire.v1.Backup
+	45, // 66: bivane.wire.v1.Response.restore_status:type_name -> bivane.wire.v1.RestoreStatus
+	13, // 67: bivane.wire.v1.Response.parked_updates:type_name -> bivane.wire.v1.ParkedUpdate
+	66, // 68: bivane.wire.v1.Response.summary_page:type_name -> bivane.wire.v1.SummaryPage
+	18, // 69: bivane.wire.v1.Response.history_head:type_name -> bivane.wire.v1.HistoryHead
+	19, // 70: bivane.wire.v1.Response.versions:type_name -> bivane.wire.v1.Version
+	48, // 71: bivane.wire.v1.Response.timing:type_name -> bivane.wire.v1.Timing
+	11, // 72: bivane.wire.v1.Response.attempt_result:type_name -> bivane.wire.v1.AttemptResult
+	23, // 73: bivane.wire.v1.Page.snapshot:type_name -> bivane.wire.v1.Snapshot
+	50, // 74: bivane.wire.v1.Page.edits:type_name -> bivane.wire.v1.Edit
+	64, // 75: bivane.wire.v1.Location.record:type_name -> bivane.wire.v1.Record
+	2,  // 76: bivane.wire.v1.Error.code:type_name -> bivane.wire.v1.ErrorCode
+	3,  // 77: bivane.wire.v1.Interest.tier:type_name -> bivane.wire.v1.Tier
+	3,  // 78: bivane.wire.v1.Delivery.tier:type_name -> bivane.wire.v1.Tier
+	52, // 79: bivane.wire.v1.Delivery.page:type_name -> bivane.wire.v1.Page
+	54, // 80: bivane.wire.v1.Delivery.error:type_name -> bivane.wire.v1.Error
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_bivane_wire_v1_request_proto_init() }
@@ -6022,22 +6090,22 @@ func file_bivane_wire_v1_request_proto_init() {
 		(*Request_Revoke)(nil),
 	}
 	file_bivane_wire_v1_request_proto_msgTypes[4].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[9].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[11].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[10].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[12].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[13].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[35].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[14].OneofWrappers = []any{}
 	file_bivane_wire_v1_request_proto_msgTypes[36].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[38].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[47].OneofWrappers = []any{}
-	file_bivane_wire_v1_request_proto_msgTypes[50].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[37].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[39].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[48].OneofWrappers = []any{}
+	file_bivane_wire_v1_request_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bivane_wire_v1_request_proto_rawDesc), len(file_bivane_wire_v1_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,7 +105,7 @@ func (c *call) submitRequestSince(startedAt time.Time, request *wire.Request) (*
 		return nil, failure
 	}
 	responses, interims := make(chan *wire.Response, 1), make(chan struct{}, 1)
-	request.HistoryId, request.Tenant, request.Residency = c.target.HistoryID, uint32(c.target.Tenant), c.target.Residency
+	c.target.applyTo(request)
 	request.SetElapsed(time.Since(startedAt))
 	c.config.Service.Submit(c.target.DocumentID, request, func(response *wire.Response) {
 		if !response.IsInterim {
@@ -128,7 +128,7 @@ func (c *call) submitRequestSince(startedAt time.Time, request *wire.Request) (*
 
 // submitStep runs a step of a job.
 func (h *Handler) submitStep(ctx context.Context, target Target, request *wire.Request) (*wire.Response, *protocol.Error) {
-	request.HistoryId, request.Tenant, request.Residency = target.HistoryID, uint32(target.Tenant), target.Residency
+	target.applyTo(request)
 	return step.Submit(ctx, h.config.Service, target.DocumentID, request)
 }
 

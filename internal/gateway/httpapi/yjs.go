@@ -72,6 +72,11 @@ func (t *Target) ApplyGrant(grant *auth.Grant, permission auth.Permission, reque
 	return failure
 }
 
+func (t *Target) applyTo(request *wire.Request) {
+	request.HistoryId, request.Tenant, request.Residency = t.HistoryID, uint32(t.Tenant), t.Residency
+	request.SetToken(t.Subject, t.TokenIssuedAt)
+}
+
 // Compaction is the result of a compaction.
 type Compaction struct {
 	Seq           uint64 `json:"seq"`

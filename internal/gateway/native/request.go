@@ -43,6 +43,7 @@ func (c *connection) handleRequest(id uint32, request *protocol.Request) {
 		var grant *auth.Grant
 		if grant, failure = authorize(request.Token, request.DocumentId, permission); failure == nil {
 			converted.Tenant, failure = uint32(grant.Tenant()), c.checkTenant(grant.Tenant(), admission.Read)
+			converted.SetToken(grant.Subject(), grant.GetIssueTime())
 			if request.GetDelete() != nil {
 				c.config.Verifier.LogAction("delete", grant, request.DocumentId)
 			} else if request.GetMove() != nil {

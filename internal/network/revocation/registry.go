@@ -120,13 +120,17 @@ func (r *Registry) adjustCount(entry *wire.ClusterEntry, delta int) Revocation {
 	return revocation
 }
 
-// CheckAppend is the owner's check, for a gateway that was cut off or paused and lacks a revocation. The refusal is retryable, because
+// CheckRequest is the owner's check, for a gateway that was cut off or paused and lacks a revocation. The refusal is retryable, because
 // an earlier attempt may be stored. The gateway gives the final one when it has the revocation.
-func (r *Registry) CheckAppend(documentID string, edits *wire.Append) *wire.Error {
-	if edits.TokenIssuedAt == 0 || !r.times.IsRevoked(edits.Subject, edits.TokenIssuedAt, auth.Scope{ID: documentID}) {
+func (r *Registry) CheckRequest(documentID string, request *wire.Request) *wire.Error {
+	subject, issuedAt := request.Token.GetSubject(), request.Token.GetIssuedAt()
+	if edits := request.GetAppend(); edits != nil {
+		subject, issuedAt = edits.Subject, edits.TokenIssuedAt
+	}
+	if issuedAt == 0 || !r.times.IsRevoked(subject, issuedAt, auth.Scope{ID: documentID}) {
 		return nil
 	}
-	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the owner of the document has a revocation of the token of subject %q", edits.Subject)
+	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the owner of the document has a revocation of the token of subject %q", subject)
 }
 
 func (r *Registry) handleChanges(changed []*wire.ClusterEntry) {

@@ -196,6 +196,14 @@ func TestEditThatWaitedAtAnIsolatedNodeIsRefusedAfterARevocation(t *testing.T) {
 	require.True(t, c.RunUntil(time.Minute, func() bool { return response != nil }))
 	require.Contains(t, response.Error.GetMessage(), "has a revocation")
 	require.True(t, response.Error.IsRetryable())
+	for _, request := range []*wire.Request{
+		{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 1}}},
+		{Operation: &wire.Request_Move{Move: &wire.Move{Site: nodes[0].Self.Site}}},
+		{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}},
+	} {
+		request.SetToken("ann", issuedAt)
+		require.Contains(t, c.Submit(nodes[0], documentID, request).Error.GetMessage(), "has a revocation")
+	}
 
 	require.Nil(t, c.Submit(nodes[0], documentID, newAppend(2, getTime())).Error, "a new token stores other content under that client_seq")
 }

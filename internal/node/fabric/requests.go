@@ -35,6 +35,10 @@ func (w wiring) ServeRequest(replica *replication.Replica, from *link.Peer, requ
 func (w wiring) serveMachine(replica *replication.Replica, from *link.Peer, request *wire.Request, reply func(*wire.Response)) {
 	switch machine := replica.StateMachine().(type) {
 	case *document.Split:
+		if failure := w.revocations.CheckRequest(location.DocumentID(replica.Key()), request); failure != nil {
+			reply(&wire.Response{Error: failure})
+			return
+		}
 		machine.ReleaseParked()
 		if machine.InterceptDuringCopy(request, reply) || machine.RefuseOtherHistory(request.HistoryId, reply) {
 			return
@@ -69,10 +73,6 @@ func (w wiring) serveDocument(
 ) {
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Append:
-		if failure := w.revocations.CheckAppend(location.DocumentID(replica.Key()), operation.Append); failure != nil {
-			reply(&wire.Response{Error: failure})
-			return
-		}
 		split.Append(operation.Append, reply)
 		if cost := split.TakeSearchCost(); cost > 0 {
 			w.env.Admission.ChargeShare(admission.Tenant(request.Tenant), cost)

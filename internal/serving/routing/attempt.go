@@ -150,7 +150,7 @@ func (t *route) scheduleResend() {
 func CopyRequest(request *wire.Request) *wire.Request {
 	return &wire.Request{
 		Operation: request.Operation, HistoryId: request.HistoryId, FenceCount: request.FenceCount, RequestId: request.RequestId, Tenant: request.Tenant,
-		Residency: request.Residency,
+		Residency: request.Residency, Token: request.Token,
 	}
 }
 
