@@ -158,3 +158,18 @@ func TestDisplacedCrowdFirstDialsOnlyItsNearestSite(t *testing.T) {
 		})
 	}
 }
+
+func TestClientRarelyAsksFullSitesForAStandby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dials := startScriptedClient(t)
+		f := &crowdFixture{dials: dials}
+		go answerPings(t.Context(), f.acceptDial("paris", true))
+		openSession(t, c, "notes", client.SessionOptions{})
+		f.acceptDial("london", false)
+		refusedAt := time.Now()
+		f.acceptDial("london", false)
+		require.Less(t, time.Since(refusedAt), 20*time.Second)
+		f.waitForDial("london")
+		require.Greater(t, time.Since(refusedAt), 5*time.Minute)
+	})
+}

@@ -26,7 +26,10 @@ const (
 	standbyKeepaliveInterval = 25 * time.Second
 )
 
-var errNoStandby = errors.New("no node takes a standby connection")
+var (
+	errNoStandby      = errors.New("no node takes a standby connection")
+	errStandbyRefused = errors.New("the node has no capacity for a standby connection")
+)
 
 // standbyKeeper keeps an idle connection to another failure domain than that of primary. The node there warns the
 // Client when primary's node falls silent, and replaces it without a handshake. Client.mutex guards it.
@@ -85,6 +88,9 @@ func (c *Client) keepStandby(ctx context.Context, k *standbyKeeper, delay time.D
 		}
 		delay = min(standbyBackoffFactor*delay, maxStandbyDelay)
 		spare, err := c.dialStandby(ctx, k, failureCount)
+		if errors.Is(err, errStandbyRefused) && failureCount > 0 {
+			delay = maxStandbyDelay // Both sites have been tried, and a full node stays full.
+		}
 		if err != nil {
 			continue
 		}
@@ -113,10 +119,14 @@ func (c *Client) dialStandby(ctx context.Context, k *standbyKeeper, failureCount
 	if err != nil {
 		return nil, err
 	}
+	if !spare.hello.GetAcceptsStandby() {
+		go spare.stream.Close()
+		return nil, errStandbyRefused
+	}
 	c.mutex.Lock()
 	defer c.unlock()
 	// If sites share a URL, DNS or anycast chooses among them.
-	if c.standby != k || !spare.hello.GetAcceptsStandby() || spare.hello.Site == k.primary.hello.Site {
+	if c.standby != k || spare.hello.Site == k.primary.hello.Site {
 		go spare.stream.Close()
 		return nil, errNoStandby
 	}

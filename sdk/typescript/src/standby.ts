@@ -94,6 +94,8 @@ export class StandbyKeeper {
       if (!this.options.isNeeded() || this.primary.throttle.delaysPings) continue;
       const spare = await this.dialSpare(failureCount++).catch(() => undefined);
       delayMs = Math.min(BACKOFF_FACTOR * delayMs, MAX_DELAY_MS);
+      // Both sites have been tried, and a full node stays full.
+      if (spare && !spare.hello.acceptsStandby && failureCount > 1) delayMs = MAX_DELAY_MS;
       while (spare && !spare.closeReason) {
         await Promise.race([sleep(REVIEW_INTERVAL_MS, signal), spare.closed.promise]);
         if (spare.closeReason || this.successor) break;
@@ -105,6 +107,7 @@ export class StandbyKeeper {
     }
   }
 
+  /** The result is closed if its node is of no use. */
   private async dialSpare(failureCount: number): Promise<Connection | undefined> {
     const { primary, ranking, controller } = this;
     const sites = ranking.sites.map((site) => ({ ...site, isUsable: ranking.isUsable(site) }));
@@ -119,7 +122,10 @@ export class StandbyKeeper {
     const spare = await dialSite(node, ranking, DIAL_TIMEOUT_MS, controller.signal);
     // If sites share a URL, DNS or anycast chooses among them.
     const isUseful = spare.hello.acceptsStandby && spare.hello.site !== primary.hello.site;
-    if (!isUseful || controller.signal.aborted) return void spare.close();
+    if (!isUseful || controller.signal.aborted) {
+      spare.close();
+      return spare;
+    }
     spare.onSilence = () => spare.close();
     spare.startStandby(primary.hello, (warning) => this.handleWarning(warning));
     return (this.spare = spare);

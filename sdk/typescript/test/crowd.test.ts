@@ -1,5 +1,6 @@
 import { expect, onTestFinished, test, vi } from "vitest";
 import { sleep } from "../src/async.ts";
+import * as backoff from "../src/backoff.ts";
 import { Connection } from "../src/connection.ts";
 import * as protocol from "../src/protocol.ts";
 import { createClient } from "./fixtures.ts";
@@ -82,6 +83,19 @@ test("a client of a crowded node hedges a slow dial only once it has an edit", a
   expect(madrid.server.clients.size).toBe(0);
   session.submit(Uint8Array.of(1));
   await expect.poll(() => client.endpoint?.site).toBe("madrid");
+});
+
+test("a client rarely asks full sites for a standby", async () => {
+  const addJitter = vi.spyOn(backoff, "addJitter").mockImplementation((ms) => ms / 100);
+  onTestFinished(() => addJitter.mockRestore());
+  const nodes = await Promise.all(
+    ["paris", "london", "madrid"].map((name) => MockNode.start(name)),
+  );
+  nodes[0]!.acceptsStandby = true;
+  createClient({ sites: nodes.map((node) => node.describeSite()) }).open("notes");
+  const listDelays = () => addJitter.mock.calls.map(([ms]) => ms);
+  await expect.poll(listDelays).toContain(300_000);
+  expect(listDelays()).not.toContain(32_000);
 });
 
 test("a displaced crowd first returns only to its nearest site", async () => {
