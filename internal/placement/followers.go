@@ -84,7 +84,7 @@ func (t *tracker) reviewFollowers() {
 		return
 	}
 	best := p.ChooseFollowers(t.replica.Group(), len(current), current)
-	if len(best) < len(current) || slices.ContainsFunc(best, p.isDown) {
+	if len(best) < len(current) || slices.ContainsFunc(best, p.isDown) || slices.ContainsFunc(best, p.isCatchingUp) {
 		best = current
 	}
 	cost := p.scoreFollowers(current)

@@ -10,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/baseline"
 	"github.com/bivane/fabric/internal/host/admission"
+	"github.com/bivane/fabric/internal/host/timeouts"
 	"github.com/bivane/fabric/internal/node/fabric"
 	"github.com/bivane/fabric/internal/placement"
 )
@@ -276,6 +277,18 @@ func TestReplicasReturnAfterAFault(t *testing.T) {
 	require.NotEqual(t, original, c.listReplicaSites())
 	c.Nodes()[west+1].Start()
 	editor.typeFor(20 * time.Second)
+	require.Equal(t, original, c.listReplicaSites())
+}
+
+func TestReplicasDoNotReturnWhileTheirNodeCatchesUp(t *testing.T) {
+	c := startCluster(t, placement.Config{})
+	editor, original := c.openSession(west, true), c.listReplicaSites()
+	c.Nodes()[west+1].Pause()
+	editor.typeFor(15 * time.Second)
+	c.Nodes()[west+1].Resume()
+	editor.typeFor(timeouts.Recovery + time.Second)
+	require.NotEqual(t, original, c.listReplicaSites())
+	editor.typeFor(time.Minute)
 	require.Equal(t, original, c.listReplicaSites())
 }
 
