@@ -30,20 +30,8 @@ const settleDuration = 4 * time.Second
 // BenchmarkStoredRepair measures `bivane status`, the repair of a node that has a replica of every closed document, and the return of
 // those documents after its restart. The cluster has six nodes. The CPU time is that of all nodes, for one document.
 func BenchmarkStoredRepair(b *testing.B) {
-	world := geography.LoadBuiltIn()
-	var siteIndexes []int
-	for _, name := range []string{"frankfurt", "amsterdam", "paris", "zurich", "prague", "milan"} {
-		siteIndexes = append(siteIndexes, world.FindSite(name))
-	}
-	cluster := launchertest.Start(b, launcher.Config{Map: world.SelectSites(siteIndexes), Processors: *processorCount, EmulateDisk: true, BasePort: *lifecycleBasePort})
+	cluster, typist := startRepairCluster(b)
 	nodes := cluster.Nodes()
-	// The first node is the most central one. It owns a third of the documents, and is a follower of the others.
-	storeDocuments(b, nodes[:3])
-	for sumStatistics(b, nodes).LoadedReplicas > location.ShardVoterCount*location.ShardCount {
-		time.Sleep(time.Second)
-	}
-	typist := openTypist(b, nodes[5])
-	reportLatencies(b, "idle", typeUntil(b, typist, time.After(settleDuration)))
 	b.Run("status", func(b *testing.B) { measureStatus(b, cluster, typist) })
 
 	lostCount := sumStatistics(b, nodes[:1]).StoredReplicas
@@ -59,6 +47,36 @@ func BenchmarkStoredRepair(b *testing.B) {
 		time.Sleep(28 * time.Second) // A site is stable after 30 s.
 		measureMoves(b, nodes, typist, func() int { return sumStatistics(b, nodes[:1]).StoredReplicas })
 	})
+}
+
+// BenchmarkEmptiedRepair measures the repair of a node that has a replica of every closed document, and restarts with an empty disk.
+func BenchmarkEmptiedRepair(b *testing.B) {
+	cluster, typist := startRepairCluster(b)
+	nodes := cluster.Nodes()
+	require.NoError(b, nodes[0].Kill())
+	require.NoError(b, nodes[0].WipeDisk())
+	require.NoError(b, nodes[0].Start())
+	require.NoError(b, nodes[0].WaitReady(b.Context()))
+	measureMoves(b, nodes, typist, func() int { return int(sumStatistics(b, nodes[1:]).Repairs) })
+}
+
+// startRepairCluster returns six nodes with closed documents, and a session whose latency it has reported.
+func startRepairCluster(b *testing.B) (*launcher.Cluster, *client.Session) {
+	world := geography.LoadBuiltIn()
+	var siteIndexes []int
+	for _, name := range []string{"frankfurt", "amsterdam", "paris", "zurich", "prague", "milan"} {
+		siteIndexes = append(siteIndexes, world.FindSite(name))
+	}
+	cluster := launchertest.Start(b, launcher.Config{Map: world.SelectSites(siteIndexes), Processors: *processorCount, EmulateDisk: true, BasePort: *lifecycleBasePort})
+	nodes := cluster.Nodes()
+	// The first node is the most central one. It owns a third of the documents, and is a follower of the others.
+	storeDocuments(b, nodes[:3])
+	for sumStatistics(b, nodes).LoadedReplicas > location.ShardVoterCount*location.ShardCount {
+		time.Sleep(time.Second)
+	}
+	typist := openTypist(b, nodes[5])
+	reportLatencies(b, "idle", typeUntil(b, typist, time.After(settleDuration)))
+	return cluster, typist
 }
 
 func storeDocuments(b *testing.B, nodes []*launcher.Node) {

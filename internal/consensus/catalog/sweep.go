@@ -15,6 +15,8 @@ const (
 	sweepPause     = 500 * time.Microsecond
 	// passDelayPerReplica is about 20 times the CPU time of reading one replica's metadata.
 	passDelayPerReplica = 100 * time.Microsecond
+	// scanDelayPerReplica is the same for a replica that a Selection skips.
+	scanDelayPerReplica = 4 * time.Microsecond
 	// bootDelayPerReplica exceeds the CPU time of recovering and reopening one replica. maxBootDelay is P5's limit for that.
 	bootDelayPerReplica = 400 * time.Microsecond
 	maxBootDelay        = timeouts.Recovery
@@ -100,6 +102,11 @@ func (s *Sweep) RequestPass(delay time.Duration) { s.startTimer.RunWithin(delay)
 // DelayNextPass keeps repeated passes to a small share of the CPU, however many replicas are stored.
 func (s *Sweep) DelayNextPass() {
 	s.earliestStartAt = s.catalog.env.Clock.Now() + time.Duration(s.catalog.counts.Active)*passDelayPerReplica
+}
+
+// DelayNextSelection is DelayNextPass after a pass whose Selection has had only idleCount visits without work.
+func (s *Sweep) DelayNextSelection(idleCount int) {
+	s.earliestStartAt = s.catalog.env.Clock.Now() + time.Duration(s.catalog.counts.Active)*scanDelayPerReplica + time.Duration(idleCount)*passDelayPerReplica
 }
 
 // DelayFirstPass leaves the start of a boot to the recovery and to the requests that wait for it.

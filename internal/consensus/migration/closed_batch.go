@@ -81,7 +81,7 @@ type closedBatch struct {
 // MoveClosed starts the move of a closed document, and takes over the claim of replica. It calls done once.
 // It returns false, and does nothing, for a move that needs Move.
 func (m *Migrator) MoveClosed(replica *replication.ClosedReplica, plan Plan, done func(error)) bool {
-	route, isSupported := m.planClosedRoute(replica.Configuration(), plan)
+	route, isSupported := m.planClosedRoute(replica, plan)
 	// A document whose home shard fails leaves its batch and stays loaded. Move has a limit for those.
 	if !isSupported || m.handler.IsRegistrationStalled(replica.Key()) || m.handler.CountUnpublished() >= maxMoveCount/2 {
 		return false
@@ -110,12 +110,15 @@ func (m *Migrator) MoveClosed(replica *replication.ClosedReplica, plan Plan, don
 
 // planClosedRoute supports a plan whose staying voters include this node, are available, and are a quorum both before and after
 // the move. They alone then commit every step. A plan that only removes voters has no state to copy, and is rare.
-func (m *Migrator) planClosedRoute(configuration *wire.Configuration, plan Plan) (route closedRoute, isSupported bool) {
+func (m *Migrator) planClosedRoute(replica replication.View, plan Plan) (route closedRoute, isSupported bool) {
+	configuration := replica.Configuration()
+	// A lost member takes no step, and its node may get the replacement.
+	members := slices.DeleteFunc(slices.Clone(configuration.Members), func(member *wire.Member) bool { return replica.MemberStatus(member.ReplicaId).IsLost })
 	route = closedRoute{isRepair: plan.Priority.GetRepair(), residency: configuration.Residency, owner: m.links.GetPeer(plan.Voters[0])}
 	stayingCount := 0
 	for _, node := range plan.Voters {
 		peer := m.links.GetPeer(node)
-		switch isStaying := slices.ContainsFunc(configuration.Members, func(member *wire.Member) bool { return member.Node.Name == node.Name }); {
+		switch isStaying := slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Node.Name == node.Name }); {
 		case !peer.IsSelf() && !peer.IsAvailable():
 			return route, false
 		case !isStaying:
@@ -126,7 +129,7 @@ func (m *Migrator) planClosedRoute(configuration *wire.Configuration, plan Plan)
 			route.followers, stayingCount = append(route.followers, peer), stayingCount+1
 		}
 	}
-	for _, member := range configuration.Members {
+	for _, member := range members {
 		isStaying := slices.ContainsFunc(plan.Voters, func(node *wire.Node) bool { return member.Node.Name == node.Name })
 		if peer := m.links.GetPeer(member.Node); !isStaying && peer.IsAvailable() {
 			route.leavers = append(route.leavers, peer)

@@ -61,7 +61,7 @@ func (r *Recovery) IsUnverified(peer *link.Peer) bool {
 // IsDeficient reports whether a recent comparison found a replica of key lost.
 func (r *Recovery) IsDeficient(key string, replicaID uint64) bool {
 	found, isMarked := r.findings.deficient[memberKey{key, replicaID}]
-	return isMarked && found.behindEpoch == 0
+	return isMarked && found.behindEpoch == 0 || r.isMissingVoter(key, replicaID)
 }
 
 // IsBehind reports whether a recent comparison found a replica of key behind without an owner, and the group has had no new owner

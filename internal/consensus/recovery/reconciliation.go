@@ -16,6 +16,10 @@ func (s *survey) reconcileReplicas(answers round) {
 	answers = slices.DeleteFunc(answers, func(a *answer) bool {
 		return location.FindMember(s.newest.Configuration, a.member.ReplicaId).Role == wire.Role_ROLE_LEARNER
 	})
+	if s.recordMissingVoter(answers) {
+		s.finishSurvey(true)
+		return
+	}
 	last, pending := s.engine.InspectLog(s.key, s.state)
 	replica := s.engine.Find(s.key)
 	hasLeader := replica != nil && replica.HasLiveLeader()

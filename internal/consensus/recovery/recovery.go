@@ -46,6 +46,8 @@ type Handler interface {
 	DescribeUpgradeDelay(key string) string
 	// IsVoid reports whether the disk lacks a revival of the home shard of key for which its node has reported.
 	IsVoid(key string) bool
+	// HandleMissingVoter follows each new result of FindMissingVoter. isFirst is set for the first ones of a peer's boot.
+	HandleMissingVoter(isFirst bool)
 }
 
 // Recovery runs the comparisons of one node.
@@ -65,6 +67,7 @@ type Recovery struct {
 	blockReasons blockReasons
 	cutLinks     *cutLinks
 	findings     findings
+	missing      []*missingVoters
 	sweep        *catalog.Sweep
 	passTimer    *host.Timer
 	// running is the pass of the sweep, or nil between passes.
@@ -222,21 +225,28 @@ func (r *Recovery) retryUnlessSettled(isSettled bool) {
 // VisitReplica implements catalog.SweepHandler.
 func (r *Recovery) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	var peers []*link.Peer
+	var missingPeer *link.Peer
 	isRecovering, mayBeRemoved := r.engine.Catalog().IsRecovering(state), catalog.MayHaveMissedRemoval(state)
 	for _, member := range state.Record.Configuration.Members {
 		// Repair finds the members on a removed node by itself, and wakes their groups only as fast as it replaces them.
 		peer := r.links.GetPeer(member.Node)
-		if !peer.IsSelf() && (mayBeRemoved || r.current.includesReplica(key, peer) && !r.membership.IsLost(member.Node)) {
+		if !mayBeRemoved && r.isMissingVoter(key, member.ReplicaId) {
+			missingPeer = peer
+		} else if !peer.IsSelf() && (mayBeRemoved || r.current.includesReplica(key, peer) && !r.membership.IsLost(member.Node)) {
 			peers = append(peers, peer)
 		}
 	}
 	replica := r.engine.Find(key)
-	if !isRecovering && (len(peers) == 0 || replica != nil && replica.IsOwner()) || isRecovering && r.surveys[key] != nil {
+	// An owner tracks its members. Unless it has subscribers, it may close before its turn to replace a missing one.
+	isTracked := replica != nil && replica.IsOwner() && (replica.IsPinned() || !r.mayHaveMissingVoter(replica))
+	if !isRecovering && (len(peers) == 0 || isTracked) || isRecovering && r.surveys[key] != nil {
 		done()
 		return
 	}
 	if isRecovering {
 		peers = nil // A recovery needs a full survey.
+	} else if missingPeer != nil {
+		peers = append(peers, missingPeer) // A further loss may have ended the quorum.
 	}
 	r.startSurvey(key, peers, func(isSettled bool) {
 		r.isRetryDue = r.isRetryDue || !isSettled
@@ -263,7 +273,8 @@ func (r *Recovery) EndPass() {
 }
 
 // HandleUnload checks later whether a closed replica has missed its removal.
-func (r *Recovery) HandleUnload(_ string, state *wire.ReplicaState) {
+func (r *Recovery) HandleUnload(key string, state *wire.ReplicaState) {
+	r.deleteReplacedVoter(key, state.Record.Configuration)
 	if catalog.MayHaveMissedRemoval(state) {
 		r.sweep.RequestPass(removalCheckDelay)
 	}

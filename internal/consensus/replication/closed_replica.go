@@ -38,6 +38,8 @@ type ClosedReplica struct {
 	tail       *wire.Entry
 	tailRecord *wire.Record
 	isWritten  bool
+	// lostID is the argument of MarkLost, or 0.
+	lostID uint64
 }
 
 // ClaimClosed returns nil unless the replica of key is closed, intact and settled.
@@ -69,9 +71,12 @@ func (c *ClosedReplica) Record() *wire.Record { return c.state.Record }
 // Configuration implements View.
 func (c *ClosedReplica) Configuration() *wire.Configuration { return c.state.Record.Configuration }
 
-// MemberStatus implements View. A member that is lost or behind shows that by its fingerprint.
+// MarkLost notes that the node of the member replicaID has started without it.
+func (c *ClosedReplica) MarkLost(replicaID uint64) { c.lostID = replicaID }
+
+// MemberStatus implements View. Any other member that is lost or behind shows that by its fingerprint.
 func (c *ClosedReplica) MemberStatus(replicaID uint64) MemberStatus {
-	return MemberStatus{Peer: c.engine.links.GetPeer(location.FindMember(c.Configuration(), replicaID).Node)}
+	return MemberStatus{Peer: c.engine.links.GetPeer(location.FindMember(c.Configuration(), replicaID).Node), IsLost: replicaID == c.lostID}
 }
 
 // IsOpen implements View.

@@ -59,8 +59,8 @@ type Handler interface {
 	HandleUnrecovered()
 	// HandleUnknownSender reports a message from a replica that the stored configuration does not list.
 	HandleUnknownSender(key string, sender *link.Peer, senderID uint64)
-	// HandleUnrepairedLoss reports that a leader has stopped before it replaced a lost member on peer.
-	HandleUnrepairedLoss(peer *link.Peer)
+	// HandleUnrepairedLoss reports that a leader has stopped before it replaced the lost member replicaID on peer.
+	HandleUnrepairedLoss(key string, peer *link.Peer, replicaID uint64)
 	// HandleMemberBehind reports that a leader has closed the group of key, although a member on peer may lack entries.
 	HandleMemberBehind(key string, peer *link.Peer)
 	// HandleQuarantinedMember reports that peer has lost the replica replicaID of key to a damaged block.

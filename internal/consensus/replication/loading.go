@@ -120,6 +120,15 @@ func (r *Replica) isIdle(pressure memoryPressure) bool {
 	}
 }
 
+// CloseIfIdle closes the replica if a node that is short of memory would, and reports whether it did.
+func (r *Replica) CloseIfIdle() bool {
+	if !r.isIdle(memoryShort) {
+		return false
+	}
+	r.closeIdle()
+	return true
+}
+
 // canLeaveWork reports whether an idle leader may close, although it may be waiting for a member or for its home shard. That wait
 // has no bound, so it continues only while the node has room. A comparison finds the member again, and the repairer's sweep the duty.
 func (r *Replica) canLeaveWork(pressure memoryPressure) bool {

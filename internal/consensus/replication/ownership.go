@@ -195,7 +195,7 @@ func (l *leadership) reportEnd() {
 		member := &r.endpoints[index]
 		member.isDraining, member.isWatched, member.stall = false, false, stall{}
 		if member.isLost() {
-			r.engine.handler.HandleUnrepairedLoss(member.peer)
+			r.engine.handler.HandleUnrepairedLoss(r.key, member.peer, member.replicaID)
 		}
 	}
 	if l.phase == leadershipElected {

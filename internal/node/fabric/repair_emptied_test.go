@@ -1,8 +1,6 @@
 package fabric_test
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,77 +9,68 @@ import (
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
-func TestDocumentsThatPrecedeARevivalKeepOneReplicaOnEmptiedNodes(t *testing.T) {
-	const documentCount = 40
-	for name, idleDuration := range map[string]time.Duration{"open": time.Second, "closed": time.Minute} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
-			c.appendEdits(0, 1, "a")
-			c.RunFor(time.Second)
-			emptied := c.listRankedReplicas()[:2]
-			var images []world.Image
-			for _, node := range emptied {
-				images = append(images, node.Disk.CopyImage())
-				restartOnEmptyDisk(node)
+// countSingleTransfers returns the number of documents whose state is sent outside a batch from now on.
+func (c *crowdedCluster) countSingleTransfers() *int {
+	count := 0
+	c.OnSend = func(_, _ *world.Node, frame *wire.Frame) bool {
+		for _, message := range frame.Messages {
+			if message.GetChunk().GetHeader() != nil && !location.IsShardKey(message.Key) {
+				count++
 			}
-			c.RunFor(10 * time.Second)
-			for index := range documentCount {
-				require.Nil(t, c.Submit(emptied[0], fmt.Sprint(index), newAppendRequest(newAppend(1, "a"))).Error)
-			}
-			countExposed := func() (count int) {
-				for index := range documentCount {
-					if !slices.ContainsFunc(emptied, func(node *world.Node) bool {
-						return !getFabric(node).Engine().Catalog().HasState(location.DocumentKey(fmt.Sprint(index)))
-					}) {
-						count++
-					}
-				}
-				return count
-			}
-			c.RunFor(idleDuration)
-			require.Positive(t, countExposed())
-			require.Equal(t, wire.Condition_CONDITION_REVIVED, c.inspectGroup(location.DocumentKey(documentID), true).Condition)
-			c.RunFor(30 * time.Second)
-			require.Zero(t, countExposed())
+		}
+		return true
+	}
+	return &count
+}
 
-			c.RunFor(time.Minute)
-			allocatedCount := c.countAllocatedReplicas()
-			c.RunFor(2 * time.Minute)
-			require.Equal(t, allocatedCount, c.countAllocatedReplicas(), "returns and repairs undo each other")
-			for index, node := range emptied {
-				node.Crash()
-				node.Disk.RollBack(images[index])
-			}
-			for _, node := range emptied {
-				node.Start()
-			}
-			c.RunFor(10 * time.Second)
-			for index := range documentCount {
-				require.Nil(t, c.Submit(c.getSiteNodes(6)[0], fmt.Sprint(index), newAppendRequest(newAppend(2, "b"))).Error)
-			}
+func TestEmptiedDiskIsRefilledInBatches(t *testing.T) {
+	t.Parallel()
+	for name, index := range map[string]int{"of the owner": 0, "of a follower": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithoutMemoryLimit(t, 3)
+			singleCount := c.countSingleTransfers()
+			restartOnEmptyDisk(c.Nodes()[index])
+			c.RunFor(8 * time.Second)
+			require.NoError(t, c.checkReplicas(nil))
+			require.Less(t, *singleCount, crowdedDocumentCount/20)
+			c.editAllDocuments(c.owner)
+			c.requireReads()
 		})
 	}
 }
 
-func TestFollowersThatLackAnUncommittedEditAreNotReportedAsEmptied(t *testing.T) {
-	c := newSizedCluster(t, 3, 3)
-	c.appendEdits(0, 1, "a")
+func TestIdleOwnersCloseForABatchWhileRepairsAreSlow(t *testing.T) {
+	c := startWithoutMemoryLimit(t, 3)
+	c.editAllDocuments(c.owner)
 	c.RunFor(3 * time.Second)
-	owner := c.listRankedReplicas()[0]
-	partition := c.Isolate(owner)
-	owner.Do(func() {
-		getFabric(owner).Service().Submit(documentID, newAppendRequest(newAppend(2, "b")), func(*wire.Response) {})
-	})
-	c.RunFor(50 * time.Millisecond)
-	owner.Crash()
-	partition.Heal()
-	owner.Start()
-	for deadline := c.Now() + 10*time.Second; c.Now() < deadline; c.RunFor(100 * time.Millisecond) {
-		for _, split := range c.collectStatus().Unavailable {
-			require.Empty(t, split.EmptiedNodes, "at %v", c.Now())
-		}
+	singleCount := c.countSingleTransfers()
+	// This gives repairs their slowest pace, and delays no request.
+	c.owner.Do(func() { c.owner.Environment().Admission.SetClientDelay(admission.Repair, admission.MaxDelay) })
+	restartOnEmptyDisk(c.follower)
+	c.requireRepair(nil)
+	require.Less(t, *singleCount, crowdedDocumentCount/2)
+	c.requireReads()
+}
+
+func TestVoterThatReturnsWithItsDiskIsNoLongerMissing(t *testing.T) {
+	c := startWithoutMemoryLimit(t, 3)
+	c.follower.Crash()
+	image := c.follower.Disk.CopyImage()
+	isMissing := func() bool {
+		_, isFound := getFabric(c.owner).Recovery().FindMissingVoter(location.DocumentKey(c.documentIDs[0]))
+		return isFound
 	}
-	require.Zero(t, c.collectStatus().UnderReplicatedSplits)
+	c.follower.Disk.Wipe()
+	c.follower.Start()
+	require.True(t, c.RunUntil(10*time.Second, isMissing))
+	c.follower.Crash()
+	c.follower.Disk.RollBack(image)
+	c.follower.Start()
+	c.RunFor(time.Second)
+	require.False(t, isMissing())
+	c.requireRepair(nil)
+	c.requireReads()
 }

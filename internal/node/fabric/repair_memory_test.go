@@ -44,6 +44,12 @@ type crowdedCluster struct {
 }
 
 func startCrowdedCluster(t *testing.T, siteCount int) *crowdedCluster {
+	c := startWithoutMemoryLimit(t, siteCount)
+	c.meter = c.LimitMemory(crowdedCapacityBytes)
+	return c
+}
+
+func startWithoutMemoryLimit(t *testing.T, siteCount int) *crowdedCluster {
 	t.Parallel()
 	config := fabric.Config{Overlay: overlay.Config{Seeds: []string{"site0", "site1"}}, Placement: placement.Config{Policy: baseline.Static{}}}
 	for index := range crowdedShardCount {
@@ -68,7 +74,6 @@ func startCrowdedCluster(t *testing.T, siteCount int) *crowdedCluster {
 	c.editAllDocuments(c.owner)
 	c.RunFor(time.Minute)
 	require.Equal(t, crowdedDocumentCount, countDocumentReplicas(c.follower))
-	c.meter = c.LimitMemory(crowdedCapacityBytes)
 	return c
 }
 

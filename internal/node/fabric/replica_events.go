@@ -156,7 +156,12 @@ func (w wiring) HandleUnknownSender(key string, sender *link.Peer, senderID uint
 }
 
 // HandleUnrepairedLoss implements replication.Handler.
-func (w wiring) HandleUnrepairedLoss(peer *link.Peer) { w.recovery.VerifyAgain(peer) }
+func (w wiring) HandleUnrepairedLoss(key string, peer *link.Peer, replicaID uint64) {
+	w.recovery.HandleUnrepairedLoss(key, peer, replicaID)
+}
+
+// HandleMissingVoter implements recovery.Handler.
+func (w wiring) HandleMissingVoter(isFirst bool) { w.repairer.HandleMissingVoter(isFirst) }
 
 // HandleMemberBehind implements replication.Handler.
 func (w wiring) HandleMemberBehind(key string, peer *link.Peer) {

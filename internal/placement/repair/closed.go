@@ -20,6 +20,10 @@ const (
 	pollInterval = 25 * time.Millisecond
 	// replacementTimeout is how long a visit waits for another node to replace a replica.
 	replacementTimeout = 3 * time.Second
+	// missingVoterDelay lets a comparison get ahead of the pass that replaces the voters which it finds missing.
+	missingVoterDelay = 250 * time.Millisecond
+	// closeCost is the CPU time of closing an owner.
+	closeCost = 40 * time.Microsecond
 	// closedRepairCost is the CPU time that the election and the repair of a closed group cost its owner.
 	closedRepairCost = 150 * time.Microsecond
 )
@@ -30,12 +34,28 @@ type closedSweep struct {
 	sweep      *catalog.Sweep
 	mover      *closedMover
 	isRetryDue bool
+	// hasMissingVoter is set if the running or last pass has visited one, or a comparison has found one since its start.
+	hasMissingVoter bool
+	// idleCount is the number of the pass's visits that have started no repair.
+	idleCount int
+}
+
+// HandleMissingVoter schedules the replacement of a voter that a comparison has found missing.
+func (r *Repairer) HandleMissingVoter(isFirst bool) {
+	if r.closed.hasMissingVoter = true; isFirst {
+		r.closed.sweep.RequestUrgentPass(missingVoterDelay)
+	} else {
+		r.closed.sweep.RequestPass(missingVoterDelay)
+	}
 }
 
 // StartPass implements catalog.SweepHandler.
 func (c *closedSweep) StartPass() {
-	c.isRetryDue = false
-	c.sweep.Select(catalog.Selection{IncludesPlacement: c.mayNeedRepair, IncludesPending: true})
+	c.isRetryDue, c.hasMissingVoter, c.idleCount = false, false, 0
+	c.sweep.Select(catalog.Selection{IncludesPlacement: c.mayNeedRepair, IncludesPending: true, IncludesKey: func(key string) bool {
+		_, isFound := c.repairer.Recovery.FindMissingVoter(key)
+		return isFound
+	}})
 }
 
 func (c *closedSweep) mayNeedRepair(placement *catalog.Placement) bool {
@@ -47,7 +67,10 @@ func (c *closedSweep) mayNeedRepair(placement *catalog.Placement) bool {
 
 // EndPass implements catalog.SweepHandler.
 func (c *closedSweep) EndPass() {
-	c.sweep.DelayNextPass()
+	c.sweep.DelayNextSelection(c.idleCount)
+	if !c.hasMissingVoter {
+		c.repairer.Recovery.ClearMissingVoters()
+	}
 	if c.isRetryDue {
 		c.sweep.RequestPass(sweepRetryDelay)
 	}
@@ -57,11 +80,33 @@ func (c *closedSweep) EndPass() {
 func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	downDuration, rank := c.inspectMembers(key, state.ReplicaId, state.Record)
 	c.isRetryDue = c.isRetryDue || downDuration > 0 || catalog.HasPendingWork(state) || c.repairer.differsFromTarget(key, state.Record.Configuration)
-	if !c.repairer.Engine.Catalog().IsClaimed(key) && c.needsOwner(key, state, downDuration, rank) {
-		c.mover.addGroup(key, done)
-	} else {
-		done()
+	if missing, isFound := c.repairer.Recovery.FindMissingVoter(key); isFound && location.FindMember(state.Record.Configuration, missing.ReplicaID) != nil {
+		c.hasMissingVoter, c.isRetryDue = true, true
 	}
+	switch {
+	case c.repairer.Engine.Catalog().IsClaimed(key) || !c.needsOwner(key, state, downDuration, rank):
+		c.idleCount++
+		done()
+	case c.findWaitingOwner(key) != nil:
+		// The owner queues its own repair. If it is idle, a batch of the next pass takes a quarter of that CPU time.
+		c.mover.deferStep(closeCost, func() {
+			if owner := c.findWaitingOwner(key); owner != nil && !owner.CloseIfIdle() {
+				c.idleCount++
+			}
+			done()
+		})
+	default:
+		c.mover.addGroup(key, done)
+	}
+}
+
+// findWaitingOwner returns the replica of key if clients have used it as the owner, and its repair has not started.
+func (c *closedSweep) findWaitingOwner(key string) *replication.Replica {
+	r := c.repairer
+	if replica := r.Engine.Find(key); replica != nil && replica.IsOpen() && r.Migrator.CanMove(replica) && r.needsRepair(replica) {
+		return replica
+	}
+	return nil
 }
 
 // needsOwner takes the results of inspectMembers.
@@ -72,7 +117,14 @@ func (c *closedSweep) needsOwner(key string, state *wire.ReplicaState, downDurat
 	}
 	isRanked := downDuration >= timeouts.ClosedRepair+time.Duration(rank)*rankDelay && (rank == 0 || !c.hasActiveVoter(state.Record))
 	// The drainSweep has the groups of a draining node repaired.
-	return (isRanked || catalog.HasPendingWork(state)) && !r.isDraining() && location.HasQuorum(state.Record.Configuration, r.isReachable)
+	return (isRanked || catalog.HasPendingWork(state)) && !r.isDraining() &&
+		location.HasQuorum(state.Record.Configuration, func(member *wire.Member) bool { return r.canVote(key, member) })
+}
+
+// canVote reports whether member of the group of key is reachable, and not known to be missing.
+func (r *Repairer) canVote(key string, member *wire.Member) bool {
+	missing, _ := r.Recovery.FindMissingVoter(key)
+	return r.isReachable(member) && member.ReplicaId != missing.ReplicaID
 }
 
 // hasActiveVoter reports whether the owner of record is busy, or any other voter is leading batches. Its sweep will then reach the group.
@@ -93,6 +145,7 @@ func (c *closedSweep) planMove(replica *replication.ClosedReplica) (migration.Pl
 	voters := r.chooseVoters(replica)
 	switch _, rank := c.inspectMembers(replica.Key(), replica.ID(), replica.Record()); {
 	case voters == nil && !replica.HasPendingWork():
+		c.idleCount++
 		return migration.Plan{}, actionSkip
 	case voters == nil || rank > 0:
 		return migration.Plan{}, actionLoad
@@ -130,6 +183,7 @@ func (r *Repairer) isUnreachable(node *wire.Node) bool {
 // inspectMembers returns the longest absence of a voter, and this replica's rank among the others.
 func (c *closedSweep) inspectMembers(key string, replicaID uint64, record *wire.Record) (downDuration time.Duration, rank int) {
 	availableCount := 0
+	missing, _ := c.repairer.Recovery.FindMissingVoter(key)
 	for _, member := range location.RankMembers(record) {
 		peer := c.repairer.Links.GetPeer(member.Node)
 		switch {
@@ -137,13 +191,15 @@ func (c *closedSweep) inspectMembers(key string, replicaID uint64, record *wire.
 			rank = availableCount
 		case c.repairer.Membership.IsLost(member.Node):
 			downDuration = max(downDuration, timeouts.ClosedRepair, peer.DownDuration())
+		case member.ReplicaId == missing.ReplicaID:
+			downDuration = max(downDuration, timeouts.ClosedRepair+c.repairer.Env.Clock.Now()-missing.FoundAt)
 		case peer.IsAvailable():
 			availableCount++
 		default:
 			downDuration = max(downDuration, peer.DownDuration(), time.Nanosecond)
 		}
 	}
-	if !c.repairer.isReachable(location.FindMember(record.Configuration, record.OwnerId)) {
+	if !c.repairer.canVote(key, location.FindMember(record.Configuration, record.OwnerId)) {
 		// The key rotates the ranks, so that the remaining replicas share the lost owner's groups.
 		rank = int((location.Position(key) + uint64(rank)) % uint64(availableCount+1))
 	}

@@ -17,6 +17,8 @@ const (
 	batchedMoveCost = 100 * time.Microsecond
 	// registrationTimeout is how long such a move counts while it waits only for its home shard.
 	registrationTimeout = 500 * time.Millisecond
+	// While closed groups wait for their repair, one batch of jobIdleRepair starts after every stepsPerIdleBatch of their steps.
+	stepsPerIdleBatch = 64
 	// loadRetryDelay follows a load that the engine has deferred.
 	loadRetryDelay = time.Second
 )
@@ -53,6 +55,8 @@ type closedMover struct {
 	cost time.Duration
 	// steps has one element for each group that waits for the scheduler.
 	steps []closedStep
+	// stepCount is the number of steps that have run.
+	stepCount int
 }
 
 type closedStep struct {
@@ -78,6 +82,9 @@ func (m *closedMover) startBatchedMove(key string, done func()) bool {
 	replica := r.Engine.ClaimClosed(key)
 	if replica == nil {
 		return false
+	}
+	if missing, isFound := r.Recovery.FindMissingVoter(key); isFound {
+		replica.MarkLost(missing.ReplicaID)
 	}
 	plan, action := m.handler.planMove(replica)
 	if action == actionSkip {
@@ -145,6 +152,10 @@ func (m *closedMover) runStep() {
 	m.steps[0].run()
 	if m.steps[0], m.steps = (closedStep{}), m.steps[1:]; len(m.steps) > 0 {
 		m.repairer.Env.Admission.Defer(m.class, m.steps[0].cost, m.runStep)
+	}
+	m.stepCount++
+	if m.class == admission.Repair {
+		m.repairer.queue.holdIdleRepairs(len(m.steps) > 0 && m.stepCount%stepsPerIdleBatch != 0)
 	}
 }
 

@@ -50,7 +50,9 @@ type queue struct {
 	scheduler scheduler
 	// getSlotLimit, unless it is nil, lowers the slotCount of each kind to what the node's memory allows.
 	getSlotLimit func() int
-	kinds        [jobKindCount]jobList
+	// isIdleRepairHeld is set while closed groups wait for the scheduler. They are equally at risk, and their repairs cost less.
+	isIdleRepairHeld bool
+	kinds            [jobKindCount]jobList
 }
 
 type jobList struct {
@@ -100,13 +102,19 @@ func (q *queue) takeSlot(kind jobKind) (release func()) {
 	})
 }
 
+// holdIdleRepairs sets isIdleRepairHeld.
+func (q *queue) holdIdleRepairs(isHeld bool) {
+	q.isIdleRepairHeld = isHeld
+	q.startBatch(jobIdleRepair)
+}
+
 func (q *queue) startBatch(kind jobKind) {
 	jobs, limits := &q.kinds[kind], limitsByKind[kind]
 	if q.getSlotLimit != nil {
 		limits.slotCount = min(limits.slotCount, q.getSlotLimit())
 	}
 	count := min(jobs.waitingCount, limits.batchSize, limits.slotCount)
-	if jobs.isStarting || count == 0 || jobs.activeCount+count > limits.slotCount {
+	if jobs.isStarting || count == 0 || kind == jobIdleRepair && q.isIdleRepairHeld || jobs.activeCount+count > limits.slotCount {
 		return
 	}
 	jobs.isStarting = true
