@@ -3295,9 +3295,12 @@ type StoreYjsUpdate struct {
 	// Without it, the node answers "yjs_id_conflict" if the document has other content under an ID of the update.
 	ClientId string `protobuf:"bytes,3,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	// The node only checks the update's format, dependencies and IDs, and changes nothing.
-	IsDryRun      *bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3,oneof" json:"is_dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDryRun *bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3,oneof" json:"is_dry_run,omitempty"`
+	// The update restores a version, and ends with one deleted element of this Yjs client, which counts the restores. Of the
+	// updates with the same such element, only one is stored. The others get "yjs_id_conflict".
+	RestoreCounterClient *uint64 `protobuf:"varint,5,opt,name=restore_counter_client,json=restoreCounterClient,proto3,oneof" json:"restore_counter_client,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreYjsUpdate) Reset() {
@@ -3356,6 +3359,13 @@ func (x *StoreYjsUpdate) GetIsDryRun() bool {
 		return *x.IsDryRun
 	}
 	return false
+}
+
+func (x *StoreYjsUpdate) GetRestoreCounterClient() uint64 {
+	if x != nil && x.RestoreCounterClient != nil {
+		return *x.RestoreCounterClient
+	}
+	return 0
 }
 
 // CompactYjsDocument replaces the edits of a Yjs document with a snapshot.
@@ -4851,15 +4861,17 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x03 \x01(\x04R\thistoryId\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xa1\x01\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xf7\x01\n" +
 	"\x0eStoreYjsUpdate\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12!\n" +
 	"\fkeep_deleted\x18\x02 \x01(\bR\vkeepDeleted\x12\x1b\n" +
 	"\tclient_id\x18\x03 \x01(\tR\bclientId\x12!\n" +
 	"\n" +
-	"is_dry_run\x18\x04 \x01(\bH\x00R\bisDryRun\x88\x01\x01B\r\n" +
-	"\v_is_dry_run\"\x14\n" +
+	"is_dry_run\x18\x04 \x01(\bH\x00R\bisDryRun\x88\x01\x01\x129\n" +
+	"\x16restore_counter_client\x18\x05 \x01(\x04H\x01R\x14restoreCounterClient\x88\x01\x01B\r\n" +
+	"\v_is_dry_runB\x19\n" +
+	"\x17_restore_counter_client\"\x14\n" +
 	"\x12CompactYjsDocument\"\xd8\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +

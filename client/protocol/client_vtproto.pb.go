@@ -1311,6 +1311,10 @@ func (m *StoreYjsUpdate) CloneVT() *StoreYjsUpdate {
 		tmpVal := *rhs
 		r.IsDryRun = &tmpVal
 	}
+	if rhs := m.RestoreCounterClient; rhs != nil {
+		tmpVal := *rhs
+		r.RestoreCounterClient = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4768,6 +4772,11 @@ func (m *StoreYjsUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreCounterClient != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RestoreCounterClient))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsDryRun != nil {
 		i--
 		if *m.IsDryRun {
@@ -7199,6 +7208,9 @@ func (m *StoreYjsUpdate) SizeVT() (n int) {
 	}
 	if m.IsDryRun != nil {
 		n += 2
+	}
+	if m.RestoreCounterClient != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RestoreCounterClient))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14524,6 +14536,26 @@ func (m *StoreYjsUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IsDryRun = &b
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCounterClient", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoreCounterClient = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,6 +53,8 @@ type Target struct {
 	IsDryRun bool
 	// ClientID, unless it is empty, is the result of service.MakeRequestClientID under which the request appends its edit.
 	ClientID string
+	// RestoreCounterClient is protocol.StoreYjsUpdate.RestoreCounterClient. It replaces ClientID.
+	RestoreCounterClient *uint64
 	// KeepsDeleted makes the document keep deleted content from now on.
 	KeepsDeleted bool
 	// RequiresGCChoice refuses the import of a state with deleted content, because the request has no parameter gc.

@@ -41,6 +41,7 @@ func (c *connection) handleYjsRequest(id uint32, request *protocol.Request) {
 	}
 	switch {
 	case store != nil:
+		target.RestoreCounterClient = store.RestoreCounterClient
 		c.upload = &announcedUpload{id: id, target: target, token: strings.Clone(request.Token), refusal: refusal, sessionClientID: store.ClientId}
 	case refusal != nil:
 		c.sendResponse(id, &protocol.Response{Error: refusal})

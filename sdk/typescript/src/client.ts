@@ -407,7 +407,8 @@ export class Client extends Emitter<ClientEvents> {
     options: UploadOptions,
   ): Promise<number | undefined> {
     const { historyId = 0, keepDeleted, clientId = "", isDryRun, residency } = options;
-    const storeYjsUpdate = { historyId, keepDeleted, clientId, isDryRun };
+    const { restoreCounterClient } = options;
+    const storeYjsUpdate = { historyId, keepDeleted, clientId, isDryRun, restoreCounterClient };
     validation.validateBytes(update, validation.MAX_UPLOAD_BYTES, "document_too_large");
     const { seq } = await this.runRequest(documentId, options, (connection, token, signal) =>
       sendRequest(connection, { documentId, token, storeYjsUpdate, residency }, signal, update),

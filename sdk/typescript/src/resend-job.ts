@@ -19,6 +19,8 @@ export interface UploadOptions extends YjsSettings {
   clientId?: string;
   /** The node only checks the update. */
   isDryRun?: true;
+  /** See StoreYjsUpdate.restoreCounterClient. */
+  restoreCounterClient?: number;
 }
 
 /** What resendQueue uses of a Client. */

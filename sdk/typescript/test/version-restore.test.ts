@@ -149,22 +149,37 @@ test("a restore succeeds while another user types", async () => {
   expect([storedText.replaceAll("!", ""), storedText.length]).toEqual(["plan", 24]);
 });
 
-describe("a restore that is called during the upload of a large one", () => {
-  const length = 5 << 20;
-  let storedLength: number;
-  beforeEach(async () => {
+test.each([false, true])(
+  "a restore fails if a later one has finished during its upload, with a compaction: %s",
+  async (isCompacted) => {
+    const length = 5 << 20;
     await replaceContent("x".repeat(length));
     const [first, second] = [await openSyncedEditor(), await openSyncedEditor("london")];
     const upload = first.client.uploadYjsUpdate.bind(first.client);
     first.client.uploadYjsUpdate = async (...parameters) => {
-      await second.provider.session.waitForSeq(3);
-      await second.provider.restoreVersion(1).catch(() => {});
+      await second.provider.restoreVersion(1);
+      if (isCompacted) await second.client.compactYjsDocument(getDocumentId());
       return upload(...parameters);
     };
-    await first.provider.restoreVersion(1).catch(() => {});
-    storedLength = (await readStoredText()).length;
-  });
-  test.fails("does not repeat it", () => expect(storedLength).toBe(length));
+    await expect(first.provider.restoreVersion(1)).rejects.toMatchObject({
+      code: "restore_conflict",
+    });
+    expect(await readStoredText()).toHaveLength(length);
+  },
+);
+
+test("successive restores each take effect, under a client ID that names them", async () => {
+  await replaceContent();
+  const { provider, client, text } = await openSyncedEditor();
+  const texts: string[] = [];
+  for (const seq of [1, 2, 3]) {
+    await provider.restoreVersion(seq);
+    texts.push(text.toJSON());
+  }
+  expect(texts).toEqual(["plan", "mistake", "plan"]);
+  const { edits } = await client.readAll(getDocumentId(), { after: 4 });
+  expect(edits[0]!.clientId).toMatch(/^restore-/);
+  expect(provider.state.isSaved).toBe(true);
 });
 
 function revertChange(doc: Y.Doc, change: () => void): void {

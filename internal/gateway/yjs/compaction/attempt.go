@@ -26,6 +26,8 @@ type updateAttempt struct {
 	started chan *wire.Response
 	// The attempt has read the history with historyID up to checkedSeq. Both are 0 if it has found no document.
 	historyID, checkedSeq uint64
+	// restoreClientID is set by checkRestore.
+	restoreClientID string
 }
 
 // StoreUpdate implements httpapi.Yjs.

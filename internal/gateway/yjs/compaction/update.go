@@ -42,6 +42,9 @@ func (h *Handler) attemptUpdate(ctx context.Context, target httpapi.Target, data
 	if failure != nil || target.IsDryRun {
 		return 0, failure
 	}
+	if failure := attempt.checkRestore(target, loaded, update); failure != nil {
+		return 0, failure
+	}
 	hasMapWrites := update.HasMapWrites() // The plan is the last use of update, whose memory is free then.
 	request, hasDeletions, failure := loaded.planUpdate(update)
 	if failure != nil {
@@ -53,9 +56,7 @@ func (h *Handler) attemptUpdate(ctx context.Context, target httpapi.Target, data
 	if request.Attempt, failure = attempt.awaitStart(ctx, needsDocument); failure != nil {
 		return 0, failure
 	}
-	if target.ClientID == "" {
-		target.ClientID = attempt.deriveClientID()
-	}
+	target.ClientID = cmp.Or(attempt.restoreClientID, target.ClientID, attempt.deriveClientID())
 	storedBytes, hasCompactedSize := loaded.StoredBytes+len(request.Edits[0]), request.CompactedSize != nil
 	seq, failure = h.submitAppend(ctx, target, loaded, request)
 	if failure == nil && seq <= loaded.lastSeq {

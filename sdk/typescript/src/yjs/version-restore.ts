@@ -1,26 +1,17 @@
 /** Restores an earlier version of a document as a new edit. See journal/decisions/restore-version.md. */
-import { uuidv4 } from "lib0/random";
+import { encode, writeVarUint } from "lib0/encoding";
 import * as Y from "yjs";
-import { raceAbort } from "../async.ts";
 import type { Client } from "../client.ts";
 import { BivaneError, hasErrorCode } from "../errors.ts";
 import type { Page } from "../protocol.ts";
-import type { Session } from "../session.ts";
 import { getPageEnd } from "../subscription.ts";
-import { MAX_EDIT_BYTES } from "../validation.ts";
 import { decodeYDoc } from "../ydoc.ts";
 import { computeRevert } from "./revert.ts";
 import { parseUpdate } from "./updates.ts";
 
-/** The client ID of each restore starts with this, by which another one recognizes its edit. */
-const CLIENT_ID_PREFIX = "restore-";
-/** A revert above this size is sent at most MAX_LARGE_ATTEMPT_COUNT times as a conditional edit. */
-const MAX_SMALL_REVERT_BYTES = 64 << 10;
-const MAX_LARGE_ATTEMPT_COUNT = 3;
-/** Other edits may refuse the conditional one for this long. */
-const CONTENTION_TIMEOUT_MS = 30_000;
+/** Each restore adds one deleted element of this Yjs client, so its clock counts the restores, also in a snapshot. */
+const COUNTER_CLIENT = 0x72657374;
 const CLOCK_SAMPLE_COUNT = 3;
-const EMPTY_UPDATE = new Uint8Array([0, 0]);
 
 /** What a provider had when restoreVersion was called. */
 export interface SeenState {
@@ -66,16 +57,12 @@ export class VersionRestore {
     for (const { data } of [unseen.snapshot ?? [], unseen.edits].flat()) applyIfValid(base, data);
     let revert = computeRevert(earlier, base);
     if (revert && isRefused) revert = await this.includeRefusedChanges(revert, base, historyId);
+    const restoreCount = Y.getState(base.store, COUNTER_CLIENT);
     earlier.destroy();
     base.destroy();
-    const clientId = CLIENT_ID_PREFIX + uuidv4();
-    const session = client.openSession(
-      documentId,
-      { clientId, after: baseSeq, historyId },
-      { yjs: { keepDeleted: false }, storedEdits: undefined },
-    );
-    const appended = this.appendRevert(session, revert);
-    return (signal ? raceAbort(appended, signal) : appended).finally(() => session.close());
+    if (!revert) return baseSeq;
+    const update = Y.mergeUpdates([revert, encodeCounterIncrement(restoreCount)]);
+    return (await this.uploadRevert(update, historyId)) ?? baseSeq;
   }
 
   /** Returns `revert` with the changes of `base` that the document lacks, on which it may depend. Their content is omitted. */
@@ -122,49 +109,27 @@ export class VersionRestore {
     return callTimeMs;
   }
 
-  /** Appends `revert` on the condition that `session`, which starts at the base, has seen all edits and no restore. */
-  private async appendRevert(session: Session, revert?: Uint8Array): Promise<number> {
+  /** Stores `update`, unless another restore has incremented the counter since the base. */
+  private async uploadRevert(update: Uint8Array, historyId: number): Promise<number | undefined> {
     const { client, documentId, signal } = this;
-    let hasConflict = false;
-    session.on("page", ({ snapshot, edits }) => {
-      // A snapshot hides the authors of its edits.
-      hasConflict ||=
-        !!snapshot || edits.some(({ clientId }) => clientId.startsWith(CLIENT_ID_PREFIX));
-    });
-    await session.waitSynced();
-    const deadline = performance.now() + CONTENTION_TIMEOUT_MS;
-    for (let attemptCount = 0; signal ?? performance.now() < deadline; attemptCount++) {
-      if (hasConflict) {
-        const message = `"${documentId}" was restored or compacted during the call, which has had no effect`;
-        throw new BivaneError("restore_conflict", message);
-      }
-      if (!revert) return session.lastSeq;
-      const maxBytes =
-        attemptCount < MAX_LARGE_ATTEMPT_COUNT ? MAX_EDIT_BYTES : MAX_SMALL_REVERT_BYTES;
-      // An upload has no condition, so an empty edit announces it to other restores.
-      const data = revert.length <= maxBytes ? revert : EMPTY_UPDATE;
-      const result = await appendAtLastSeq(session, data);
-      if (!result) continue;
-      if (data === revert) return result;
-      const options = { historyId: session.historyId, keepDeleted: false, signal };
-      return (await client.uploadYjsUpdate(documentId, revert, options)) ?? result;
+    const options = { historyId, keepDeleted: false, signal, restoreCounterClient: COUNTER_CLIENT };
+    try {
+      return await client.uploadYjsUpdate(documentId, update, options);
+    } catch (cause) {
+      if (!hasErrorCode(cause, "yjs_id_conflict")) throw cause;
+      const message = `"${documentId}" was restored during the call, which has had no effect`;
+      throw new BivaneError("restore_conflict", message, { cause });
     }
-    const message = `other edits of "${documentId}" have preceded each attempt for ${CONTENTION_TIMEOUT_MS} ms`;
-    throw new BivaneError("timeout", message, { retryable: true });
   }
 }
 
-/** Returns the seq of the new edit, or undefined once `session` has received the edits that preceded it. */
-async function appendAtLastSeq(session: Session, data: Uint8Array): Promise<number | undefined> {
-  const { lastSeq } = session;
-  try {
-    await session.appendIf(lastSeq, data);
-    return lastSeq + 1;
-  } catch (error) {
-    if (!hasErrorCode(error, "expected_seq_mismatch") || session.state.error) throw error;
-    await session.waitForSeq(error.seq);
-    return undefined;
-  }
+/** Returns an update with one struct of the kind GC at `clock` of COUNTER_CLIENT, and its deletion. */
+function encodeCounterIncrement(clock: number): Uint8Array {
+  const structs = [1, 1, COUNTER_CLIENT, clock, 0, 1];
+  const deletions = [1, COUNTER_CLIENT, 1, clock, 1];
+  return encode((encoder) => {
+    for (const value of [...structs, ...deletions]) writeVarUint(encoder, value);
+  });
 }
 
 /** A provider skips an edit that is not a Yjs update, and so does its base. */

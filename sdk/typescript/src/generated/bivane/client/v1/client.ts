@@ -649,7 +649,14 @@ export interface StoreYjsUpdate {
    */
   clientId: string;
   /** The node only checks the update's format, dependencies and IDs, and changes nothing. */
-  isDryRun?: boolean | undefined;
+  isDryRun?:
+    | boolean
+    | undefined;
+  /**
+   * The update restores a version, and ends with one deleted element of this Yjs client, which counts the restores. Of the
+   * updates with the same such element, only one is stored. The others get "yjs_id_conflict".
+   */
+  restoreCounterClient?: number | undefined;
 }
 
 /** CompactYjsDocument replaces the edits of a Yjs document with a snapshot. */
@@ -4094,7 +4101,7 @@ export const Change: MessageFns<Change> = {
 };
 
 function createBaseStoreYjsUpdate(): StoreYjsUpdate {
-  return { historyId: 0, keepDeleted: false, clientId: "", isDryRun: undefined };
+  return { historyId: 0, keepDeleted: false, clientId: "", isDryRun: undefined, restoreCounterClient: undefined };
 }
 
 export const StoreYjsUpdate: MessageFns<StoreYjsUpdate> = {
@@ -4110,6 +4117,9 @@ export const StoreYjsUpdate: MessageFns<StoreYjsUpdate> = {
     }
     if (message.isDryRun !== undefined) {
       writer.uint32(32).bool(message.isDryRun);
+    }
+    if (message.restoreCounterClient !== undefined) {
+      writer.uint32(40).uint64(message.restoreCounterClient);
     }
     return writer;
   },
@@ -4157,6 +4167,14 @@ export const StoreYjsUpdate: MessageFns<StoreYjsUpdate> = {
             }
 
             message.isDryRun = reader.bool();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.restoreCounterClient = longToNumber(reader.uint64());
             continue;
           }
         }
