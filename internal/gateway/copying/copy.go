@@ -63,9 +63,9 @@ type Copier struct {
 type operation struct {
 	Copier
 	Request
-	// isSubdocument accepts a target with an earlier state of the source, which an interrupted copy of the root has left.
-	isSubdocument bool
-	runID         uint64
+	// root is nil unless the document is a subdocument.
+	root  *operation
+	runID uint64
 	// content has no client windows. Those of the copy start with its edits.
 	content        wire.DocumentPart
 	historyID, seq uint64
@@ -189,7 +189,7 @@ func (c *operation) writeTarget(ctx context.Context) (isNew bool, failure *proto
 	}
 	parts, restoreID := c.listParts()
 	if c.canReserve() {
-		return c.reserveAndWrite(parts, restoreID)
+		return c.reserveAndWrite(ctx, parts, restoreID)
 	}
 	isNew, failure = c.writeParts(time.Now(), parts, &wire.Restore{RestoreId: restoreID})
 	if failure == nil && !isNew {

@@ -1,6 +1,7 @@
 package copying
 
 import (
+	"context"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,9 +29,9 @@ func newEmptyPart(restoreID uint64, source *wire.CopySource, replacedRunID *uint
 	return &wire.Restore{RestoreId: restoreID, PartCount: 2, Source: source, ReplacedRunId: replacedRunID}
 }
 
-func (c *operation) reserveAndWrite(parts []*wire.DocumentPart, restoreID uint64) (isNew bool, failure *protocol.Error) {
+func (c *operation) reserveAndWrite(ctx context.Context, parts []*wire.DocumentPart, restoreID uint64) (isNew bool, failure *protocol.Error) {
 	source := &wire.CopySource{DocumentIdHash: xxhash.Sum64String(c.SourceID), HistoryId: c.historyID, Seq: c.seq}
-	reserved, failure := c.reserveTarget(restoreID, source)
+	reserved, failure := c.reserveTarget(ctx, restoreID, source)
 	if reserved == nil {
 		return false, failure
 	}
@@ -46,7 +47,7 @@ func (c *operation) reserveAndWrite(parts []*wire.DocumentPart, restoreID uint64
 
 // reserveTarget returns the target's latest part if the copy can continue from that. It returns
 // neither a part nor a failure if an earlier request has finished the copy.
-func (c *operation) reserveTarget(restoreID uint64, source *wire.CopySource) (*wire.Restore, *protocol.Error) {
+func (c *operation) reserveTarget(ctx context.Context, restoreID uint64, source *wire.CopySource) (*wire.Restore, *protocol.Error) {
 	// Attempts with equal content share their reservation and their parts.
 	reservationID := ^restoreID
 	var replacedRunID *uint64
@@ -63,8 +64,8 @@ func (c *operation) reserveTarget(restoreID uint64, source *wire.CopySource) (*w
 			return last, nil
 		case last.IsLastPart() && (last.RestoreId == restoreID || proto.Equal(last.Source, source)):
 			return nil, checkTargetSeq(c.seq, status.Seq)
-		case last.IsLastPart() && c.isSubdocument && c.hasSameSource(last) && status.Seq > 0:
-			return nil, checkTargetSeq(last.Source.Seq, status.Seq)
+		case last.IsLastPart() && c.root != nil && c.hasSameSource(last) && status.Seq > 0:
+			return nil, c.extendTarget(ctx)
 		case replacedRunID == nil && (status.IsAbandoned || last.IsLastPart() && status.Seq == 0):
 			replacedRunID = &last.RunId
 		case replacedRunID != nil || last.IsUnfinishedCopy():

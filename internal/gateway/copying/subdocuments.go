@@ -12,6 +12,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/gateway/step"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/security/auth"
@@ -27,11 +28,7 @@ func (c *operation) copySubdocuments(ctx context.Context, requested *wire.Reside
 	if len(guids) == 0 {
 		return failure
 	}
-	// A target with content is a repetition or a conflict. One that is unavailable may have an unfinished copy.
-	switch targetSeq, failure := c.readTargetSeq(); {
-	case targetSeq > 0:
-		return nil
-	case failure != nil && !failure.Retryable && failure.Code != protocol.CodeNotFound:
+	if isWritten, failure := c.isTargetWritten(); isWritten || failure != nil {
 		return failure
 	}
 	isListed := map[string]bool{}
@@ -63,10 +60,19 @@ func (c *operation) copySubdocuments(ctx context.Context, requested *wire.Reside
 	return nil
 }
 
+// isTargetWritten reports whether the copy is a repetition or a conflict. A target that is unavailable may have an unfinished copy.
+func (c *operation) isTargetWritten() (bool, *protocol.Error) {
+	targetSeq, failure := c.readTargetSeq()
+	if failure.GetRetryable() || failure.GetCode() == protocol.CodeNotFound {
+		return false, nil
+	}
+	return targetSeq > 0, failure
+}
+
 // copySubdocument returns the GUIDs of the subdocuments that it contains. It skips one that is not stored.
 func (c *operation) copySubdocument(ctx context.Context, guid string, requested *wire.Residency) ([]string, *protocol.Error) {
 	child := c.newOperation(Request{SourceID: c.SourceID + "/" + guid, TargetID: c.TargetID + "/" + guid, Residency: requested})
-	child.isSubdocument = true
+	child.root = c
 	defer child.releaseContent()
 	if protocol.ValidateDocumentID(child.SourceID) != nil {
 		return nil, nil
@@ -110,17 +116,29 @@ func (c *operation) listSubdocuments(ctx context.Context) ([]string, *protocol.E
 	if !hasSubdocument {
 		return nil, nil
 	}
-	memory, merged := c.Gate.NewReservation(admission.Read), yjs.Document{Yield: worker.Yield}
+	memory := c.Gate.NewReservation(admission.Read)
 	defer memory.Release()
+	merged, _, failure := c.mergeContent(ctx, memory)
+	if failure != nil {
+		return nil, failure
+	}
+	return merged.ListSubdocuments(), nil
+}
+
+// mergeContent adds the size of its result to memory. isValid is false if it has skipped an entry that is no Yjs update, as readers do.
+func (c *operation) mergeContent(ctx context.Context, memory *capacity.Reservation) (merged *yjs.Document, isValid bool, failure *protocol.Error) {
+	page, worker := &wire.Page{Snapshot: c.content.Snapshot, Edits: c.content.Edits}, c.Gate.NewWorker(admission.Read)
+	merged, isValid = &yjs.Document{Yield: worker.Yield, KeepsDeleted: c.content.Flags&wire.FlagKeepDeleted != 0}, true
 	for entry := range page.ListEntries() {
 		worker.Yield()
 		if failure := memory.WaitToResize(ctx, memory.GetSizeBytes()+yjs.MeasureUpdate(entry.Data, worker.Yield).RetainedBytes); failure != nil {
-			return nil, failure
+			return nil, false, failure
 		}
-		// Readers skip an invalid entry too.
 		if update, err := yjs.ParseUpdate(entry.Data); err == nil {
 			merged.Apply(update)
+		} else if len(entry.Data) > 0 {
+			isValid = false
 		}
 	}
-	return merged.ListSubdocuments(), nil
+	return merged, isValid, nil
 }

@@ -280,8 +280,9 @@ func TestCopyHasItsSubdocumentsBeforeItsRoot(t *testing.T) {
 		first.runSteps(1)
 	}
 	require.Nil(t, c.readDocument(documentID+"/nested").Error)
-	// The repetition keeps the subdocument of the first attempt.
+	// The repetition extends the subdocument of the first attempt.
 	c.appendTo(sourceID+"/page", 2, text)
+	contents["/page"] = append(contents["/page"], text)
 	require.Equal(t, []string{"created", "repeated"}, []string{c.copyDocument(), first.finish()})
 	for _, suffix := range []string{"", "/page", "/nested", "/removed", "/unsaved", "/unrelated"} {
 		if response := c.readDocument(documentID + suffix); contents[suffix] == nil {
@@ -384,21 +385,45 @@ func (c *cluster) hasRegisteredRestore() bool {
 	})
 }
 
-// journal/bugs/copy-keeps-stale-subdocument.md
-func TestCopyAfterARefusedOneHasThePresentSubdocuments(t *testing.T) {
+// refuseCopyAfterItsPage leaves a copy of the subdocument "page". The copy succeeds once that lacks its own subdocument.
+func refuseCopyAfterItsPage(t *testing.T) *cluster {
 	c := newCluster(t)
 	c.appendTo(sourceID, 1, encodeSubdocument(1, "page"))
 	c.appendTo(sourceID+"/page", 1, encodeSubdocument(2, "nested"))
 	c.appendTo(sourceID+"/nested", 1, string(yjstest.EncodeInsertion(3, 0, "text")))
 	c.appendTo(documentID+"/nested", 1, "other content")
 	require.Equal(t, protocol.CodeAlreadyExists, c.copyDocument())
-	c.appendTo(sourceID+"/page", 2, string(yjstest.EncodeDeletion(2, 0, 1)))
-	require.Equal(t, "created", c.copyDocument())
-	var symptom error
-	if seq := c.readDocument(documentID + "/page").Page.Seq; seq != 2 {
-		symptom = fmt.Errorf("the copied subdocument has seq %d, and its source has seq 2", seq)
+	return c
+}
+
+func TestCopyAfterRefusedOnesHasThePresentSubdocuments(t *testing.T) {
+	c := refuseCopyAfterItsPage(t)
+	insertion, deletion := yjstest.EncodeInsertion(4, 0, "later"), yjstest.EncodeDeletion(2, 0, 1)
+	c.appendTo(sourceID+"/page", 2, string(insertion))
+	for range 2 {
+		require.Equal(t, protocol.CodeAlreadyExists, c.copyDocument())
 	}
-	knownbug.ExpectFailure(t, symptom)
+	c.appendTo(sourceID+"/page", 3, string(deletion))
+	require.Equal(t, "created", c.copyDocument())
+	edits := c.readDocument(documentID + "/page").Page.Edits
+	require.Len(t, edits, 3)
+	require.Equal(t, [][]byte{insertion, deletion}, [][]byte{edits[1].Data, edits[2].Data})
+}
+
+func TestCopyIsRefusedIfAnEarlierCopyOfASubdocumentCannotBeExtended(t *testing.T) {
+	for name, change := range map[string]func(*cluster){
+		"edited copy": func(c *cluster) {
+			c.appendTo(documentID+"/page", 2, string(yjstest.EncodeInsertion(4, 0, "other")))
+		},
+		"edit that is no update": func(c *cluster) { c.appendTo(sourceID+"/page", 3, "plain text") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := refuseCopyAfterItsPage(t)
+			c.appendTo(sourceID+"/page", 2, string(yjstest.EncodeDeletion(2, 0, 1)))
+			change(c)
+			require.Equal(t, protocol.CodeAlreadyExists, c.copyDocument())
+		})
+	}
 }
 
 // journal/bugs/interrupted-copy-blocks-target.md
