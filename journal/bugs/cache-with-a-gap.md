@@ -12,6 +12,11 @@ It reports `missing_yjs_dependency` and is not editable, because a deletion in a
 
 **Cost.** After a failed write, the cache stays outdated until the next page load. A cache with half of a change that no other client completes must be cleared.
 
-**Still open.** With plain `y-indexeddb`, a gap need leave no pending struct: the cache may lack only a neighbour of what a later update deletes. The editor's deletion then looks like a user's, so no provider can tell.
+**The second fix.** An application with plain `y-indexeddb` was still exposed, so `YjsProvider` now guards the caches of its `Y.Doc`s (`cache-guard.ts`). After an aborted write it aborts each later write of a single update,
+from a listener on the cache's database. It uses no private field of `y-indexeddb`. A cache that loads later is the origin of its transaction. For one that has loaded already, the guard watches `IDBDatabase.prototype.transaction` during the next update.
+Repairing the editor's deletion at the sync was rejected: the cache stores that deletion too, and after a second reload it looks like a user's.
 
-**Test.** "half of a change from a cache" in `sdk/typescript/test/yjs-editable.test.ts`, and the last two tests of `examples/tiptap/test/typing.test.ts`.
+**Still open.** A cache that an earlier library or another provider has written may have a gap already, and that need leave no pending struct: it may lack only a neighbour of what a later update deletes.
+The `Y.Doc` and the document then equal those of a user who has deleted the parent while a colleague inserted into it, so no provider or node can tell.
+
+**Test.** `sdk/typescript/test/yjs-cache.test.ts`, "half of a change from a cache" in `yjs-editable.test.ts`, and the last two tests of `examples/tiptap/test/typing.test.ts`.

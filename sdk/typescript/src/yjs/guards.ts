@@ -1,5 +1,6 @@
 import * as Y from "yjs";
 import type { BivaneError } from "../errors.ts";
+import { guardCaches } from "./cache-guard.ts";
 import { guardRootFormats } from "./internals.ts";
 import { prepareUndo } from "./redone-links.ts";
 import { guardSurrogates } from "./surrogate-guard.ts";
@@ -17,6 +18,7 @@ export function guardContent(doc: Y.Doc, reportWarning: (error: BivaneError) => 
   if (guardedDocs.has(doc)) return;
   guardedDocs.add(doc);
   guardRootFormats(doc);
+  guardCaches(doc);
   // A destroyed instance loses its listeners, and may be added again.
   doc.on("destroy", () => guardedDocs.delete(doc));
   doc.on("beforeTransaction", (transaction) => prepareUndo(transaction));

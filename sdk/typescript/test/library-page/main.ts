@@ -1,4 +1,5 @@
 import { HocuspocusProvider, HocuspocusProviderWebsocket } from "@hocuspocus/provider";
+import { IndexeddbPersistence } from "y-indexeddb";
 import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 import { Client, findNearestUrl, type ClientOptions } from "../../src/index.ts";
@@ -31,6 +32,14 @@ class Application {
   openDocument(documentId: string, initialText = ""): void {
     const doc = new Y.Doc();
     doc.getText().insert(0, initialText);
+    this.attachProvider(documentId, doc);
+  }
+
+  openCache(name: string): IndexeddbPersistence {
+    return new IndexeddbPersistence(name, new Y.Doc());
+  }
+
+  attachProvider(documentId: string, doc: Y.Doc): void {
     this.provider = new YjsProvider(this.client, documentId, doc);
     this.provider.on("warning", ({ code }) => this.warningCodes.push(code));
   }
