@@ -78,7 +78,7 @@ type Config struct {
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
 	YjsQueue       *pending.Queue
-	// ProxyNetwork may be nil if no document has a residency.
+	// ProxyNetwork is nil if there is no other node.
 	ProxyNetwork proxy.Network
 	// ClusterVersion is closed if it is nil.
 	ClusterVersion *version.Gate
@@ -158,10 +158,13 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 // ServeTunnel serves a Yjs WebSocket that another node proxies, and does not block. That node has checked the client's origin.
 func (g *Gateway) ServeTunnel(tunnel net.Conn) {
 	proxy.ServeTunnel(tunnel, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isYjsHandshake(r) || r.URL.Path == hocuspocus.Path {
+		switch {
+		case isYjsHandshake(r) || r.URL.Path == hocuspocus.Path:
 			g.routeRequest(w, r)
-		} else {
-			problem.Write(w, protocol.NewError(protocol.CodeUnknownEndpoint, "a tunnel carries only Yjs WebSockets"))
+		case r.URL.Path == proxy.EntryCopyPath:
+			g.yjs.ServeEntryCopy(w, r)
+		default:
+			problem.Write(w, protocol.NewError(protocol.CodeUnknownEndpoint, "a tunnel carries only Yjs WebSockets and their queued updates"))
 		}
 	}))
 }

@@ -27,7 +27,11 @@ func (p proxyNetwork) ReadConfiguration(ctx context.Context, documentID string) 
 }
 
 func (p proxyNetwork) ListNodes(ctx context.Context, label, documentID string) ([]*wire.Node, error) {
-	return eventloop.Get(ctx, p.loop, func() []*wire.Node { return p.fabric.ListRoomHosts(label, documentID) })
+	return eventloop.Get(ctx, p.loop, func() []*wire.Node { return p.fabric.ListRoomHosts(label, documentID, false) })
+}
+
+func (p proxyNetwork) ListNodesInOtherDomains(ctx context.Context, label, documentID string) ([]*wire.Node, error) {
+	return eventloop.Get(ctx, p.loop, func() []*wire.Node { return p.fabric.ListRoomHosts(label, documentID, true) })
 }
 
 func (p proxyNetwork) DialNode(ctx context.Context, target *wire.Node) (net.Conn, error) {

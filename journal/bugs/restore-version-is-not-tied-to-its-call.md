@@ -9,9 +9,8 @@ It also left a divided emoji as two U+FFFD, and made `Y.PermanentUserData` throw
 
 **Fix.** See [the decision](../decisions/restore-version.md). The revert also repairs divided pairs, and skips the registry of users. The demo passes its signal, and the guide's list includes short pauses and restores.
 
-**Cost.** About three more round trips, and three more if the provider lacked an edit. The transaction's origin is now the provider.
+The first fix used a conditional edit, which a revert above 4 MiB cannot be. A restore that was called during such an upload still doubled the content. The owner now excludes restores of any size.
 
-**Still open.** A revert above 4 MiB, or one above 64 KiB that other edits have preceded three times, is an upload, which has no condition. An empty conditional edit announces it,
-which a restore that is called between the two does not see.
+**Cost.** About three more round trips, and three more if the provider lacked an edit. The node merges the document for each restore. The transaction's origin is now the provider. A node of 0.4.0 excludes no restore.
 
 **Test.** `sdk/typescript/test/version-restore.test.ts`.

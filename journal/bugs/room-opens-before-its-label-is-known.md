@@ -23,7 +23,12 @@ A label never changes, so any location record at the node now answers at once. W
 
 **Cost.** In a cluster with labels, also unused ones as in `bivane dev`, the first handshake of a new or unknown document at a node waits for one of those answers.
 
-**Open.** The labels of sites spread by gossip too. A healthy node that has heard of none of the three failure domains which have just started with a new label still skips the lookup. Only a lookup at every handshake of every cluster would end that.
+**The second fix.** The labels of sites spread by gossip too, so a node that has heard of none with a new label still skips the lookup. It now decides again when a connection ends with unstored updates:
+from the room's first read, its own records, the home shard, or the labels that it has heard of since. An entry that it may not store goes to [the queue of a node with the label](queued-update-has-one-copy.md), so it is no longer lost with the process.
+That lookup delays the handover of a room that has never loaded by up to 1 s.
 
-**Tests.** `TestNodeThatHasNotHeardOfALabelsFirstDocumentAcceptsNoClientOfIt`, `TestHandshakeOfAnUnlabelledDocumentDoesNotWaitForItsQuorum` and `TestHandshakeNeedsNoOwnerForALabelThatANodeOrItsHomeShardHas`.
-`TestUpdateThatPrecedesTheEntryOfItsLabelSurvivesAStop` and `TestUpdateThatPrecedesTheEntryOfItsLabelReachesNoOtherDisk` have the open case, and are expected to fail.
+**Open.** A node that has heard of no site with the label, and gets no answer from the document's owner or its home shard, writes the entry to its own disk. All that it knows is also true in a cluster without labels during an outage,
+where the update would otherwise be lost. Only a lookup at every handshake of every cluster would end that, by refusing all new clients during such an outage.
+
+**Tests.** `TestNodeThatHasNotHeardOfALabelsFirstDocumentAcceptsNoClientOfIt`, `TestHandshakeOfAnUnlabelledDocumentDoesNotWaitForItsQuorum`, `TestHandshakeNeedsNoOwnerForALabelThatANodeOrItsHomeShardHas`,
+`TestUpdateThatPrecedesTheEntryOfItsLabelIsQueuedAtANodeWithTheLabel` and `TestLabelThatIsLearnedAfterTheHandshakeKeepsAnUpdateOffTheDisk`. `TestUpdateThatPrecedesTheEntryOfItsLabelReachesNoOtherDisk` has the open case, and is expected to fail.

@@ -18,6 +18,9 @@ It assumes that the nodes' clocks agree. A node of 0.4.0 sends no time, and the 
 | A Yjs client ID that is derived from the revert | Merges only equal reverts. A third user's keystroke makes them differ. |
 | One Yjs client ID for the document's next restore | The check for `yjs_id_conflict` is not atomic, and a miss corrupts the document. |
 | Apply both, and let the later one repair | Shows the content twice, and for good if that client crashes. |
-| **A conditional edit, whose client ID starts with `restore-`** | Chosen. It is repeated after other edits, and fails after another restore. |
+| A conditional edit, whose client ID starts with `restore-` | Built first. It starves beside busy writers, and a compaction causes a false conflict. A large revert is an upload, so an empty edit announced it, which a restore that was called in between did not see. |
+| Upload the insertions as pending structs, and release them with a conditional edit | A conflict or a crash leaves megabytes pending for ever, and the document must hold both contents. |
+| **A counter in the document, and one client ID for each of its values** | Chosen. |
 
-A conditional edit can starve beside very busy writers. It then fails with `timeout`, and has had no effect.
+Each revert adds one deleted element of a reserved Yjs client, so the base's state vector counts the restores, also after a compaction. The node refuses a revert whose element the document has.
+That check is not atomic, so it also derives the edit's client ID from the counter, and the owner's client window stores only the first of two concurrent edits. The element has no content, so a node of 0.4.0, which checks nothing, corrupts nothing.

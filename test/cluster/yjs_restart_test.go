@@ -161,6 +161,18 @@ func TestUpdateThatLacksADependencyOutlivesItsNode(t *testing.T) {
 	require.Equal(t, 3, waitForSeq(t, owner, 3))
 }
 
+func TestUpdateThatCannotBeParkedOutlivesItsNode(t *testing.T) {
+	t.Parallel()
+	nodes := launchertest.Start(t, launcher.Config{}).Nodes()
+	owner, lost := nodes[0], nodes[3]
+	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 0, "old")), nil)
+	socket := sendBeforeSync(t, lost, yjs.StateVector{1: 4}, yjstest.EncodeInsertion(1, 4, strings.Repeat("x", 5<<20)))
+	require.NoError(t, socket.Close(websocket.StatusNormalClosure, ""))
+	require.NoError(t, lost.Kill())
+	retryRequest(t, http.MethodPatch, owner.ClientURL+"/yjs/notes", string(yjstest.EncodeInsertion(1, 3, "a")), nil)
+	require.Equal(t, 3, waitForSeq(t, owner, 3))
+}
+
 // sendBeforeSync returns the connection of a client with vector that has sent update.
 func sendBeforeSync(t *testing.T, node *launcher.Node, vector yjs.StateVector, update []byte) *websocket.Conn {
 	socket := dialNotes(t, node)

@@ -223,6 +223,38 @@ func (d *Document) DeletesContentOf(update *Update) bool {
 	})
 }
 
+// OmitDeletedContent returns the update with tombstones for the elements that it both inserts and deletes.
+func (u *Update) OmitDeletedContent() *Update {
+	deletions, result := u.getDeletionsByClient(), u
+	for index, insertion := range u.insertions {
+		deleted := deletions[insertion.client]
+		hasDeletedContent := func(next block) bool { return !next.getKind().isTombstone() && deleted.overlapsRange(next.clockRange) }
+		if !slices.ContainsFunc(insertion.blocks, hasDeletedContent) {
+			continue
+		}
+		if result == u {
+			result = &Update{insertions: slices.Clone(u.insertions), deletions: u.deletions}
+		}
+		blocks := make([]block, 0, len(insertion.blocks))
+		for _, next := range insertion.blocks {
+			if !hasDeletedContent(next) {
+				blocks = append(blocks, next)
+				continue
+			}
+			slicer := newBlockSlicer(insertion.client, next)
+			for part, isDeleted := range deleted.partitionRange(next.clockRange) {
+				sliced := slicer.sliceItem(part)
+				if isDeleted {
+					sliced.kind, sliced.payload = kindDeleted, nil
+				}
+				blocks = append(blocks, block{part, appendItem(nil, &sliced)})
+			}
+		}
+		result.insertions[index].blocks = blocks
+	}
+	return result
+}
+
 // MergeValidUpdates returns one update with the effect of all, which ParseUpdate has accepted. It
 // keeps deleted content.
 func MergeValidUpdates(updates [][]byte) []byte {

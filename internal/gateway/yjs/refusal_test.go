@@ -70,6 +70,7 @@ func TestMemoryBudgetRefusesALargeDocument(t *testing.T) {
 	gate := capacitytest.NewLoop().Gate
 	f := startFixture(t, gateway.Config{Gate: gate})
 	f.postEdits(encodeInsertion(1, 0, strings.Repeat("x", 90_000)))
+	f.waitUntil("the append has released its memory", func() bool { return gate.GetReservedBytes(admission.Edit) == 0 })
 	gate.SetMemory(1<<30, 0)
 	gate.Reserve(admission.Read, gate.GetFreeBytes(admission.Read)-100_000)
 	f.dialClient().expectClose(1013, "overloaded")

@@ -44,6 +44,10 @@ func (n *unlabelledNetwork) ListNodes(context.Context, string, string) ([]*wire.
 	return []*wire.Node{{Name: "paris-1"}}, nil
 }
 
+func (n *unlabelledNetwork) ListNodesInOtherDomains(ctx context.Context, label, documentID string) ([]*wire.Node, error) {
+	return n.ListNodes(ctx, label, documentID)
+}
+
 func (n *unlabelledNetwork) DialNode(context.Context, *wire.Node) (net.Conn, error) {
 	dialled, accepted := net.Pipe()
 	n.target.Load().ServeTunnel(accepted)
@@ -173,44 +177,67 @@ func (heldOpenListener) HandlePage(*wire.Page) bool { return true }
 
 const earlyText = "early text"
 
-// sendBeforeLabelIsKnown sends earlyText, which no append stores, to a gateway that lacks the document's label and knows of no
-// site that has it. answerOpen shows the label to its room.
-func sendBeforeLabelIsKnown(t *testing.T) (entry *fixture, author *client, answerOpen func()) {
+// earlyUpdate is earlyText, which no append stores, at the gateway entry. That lacks the document's label and knows of no site that has it.
+type earlyUpdate struct {
+	labelled, entry *fixture
+	network         *unlabelledNetwork
+	author          *client
+	// answerOpen shows the label to the room.
+	answerOpen func()
+}
+
+func sendBeforeLabelIsKnown(t *testing.T) earlyUpdate {
 	const sessionCount = 2 // The room and the connection have one each.
-	f, opens := startFixture(t, gateway.Config{}), make(chan func(), sessionCount)
+	f, opens, network := startFixture(t, gateway.Config{}), make(chan func(), sessionCount), &unlabelledNetwork{}
+	network.target.Store(f)
 	f.postEdits(encodeInsertion(1, 0, "resident"))
-	entry = f.startGateway(gateway.Config{Service: heldOpenService{labelledService{f.service}, opens}, ProxyNetwork: &unlabelledNetwork{}})
+	entry := f.startGateway(gateway.Config{Service: heldOpenService{labelledService{f.service}, opens}, ProxyNetwork: network})
 	f.failAppends(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, false)
-	author = entry.dialClient()
+	author := entry.dialClient()
 	author.sendMessage(yjs.MessageUpdate, encodeInsertion(2, 0, earlyText))
 	author.sendMessage(yjs.MessageQueryAwareness, nil)
 	author.readMessage()
-	return entry, author, func() {
+	return earlyUpdate{f, entry, network, author, func() {
 		for range sessionCount {
 			f.service.Run(<-opens)
 		}
-	}
+	}}
 }
 
-// journal/bugs/room-opens-before-its-label-is-known.md
-func TestUpdateThatPrecedesTheEntryOfItsLabelSurvivesAStop(t *testing.T) {
-	entry, author, answerOpen := sendBeforeLabelIsKnown(t)
-	answerOpen()
-	author.expectClose(websocket.StatusTryAgainLater, `lacks the document's label "europe"`)
-	entry.waitUntil("the update is queued", func() bool { return entry.queue.CountEntries() == 1 })
-	var symptom error
-	if entry.startOnStore(entry.stopGateway(), gateway.Config{}).queue.CountEntries() == 0 {
-		symptom = errors.New("the next start has no queued update")
+func (u earlyUpdate) requireOnlyOnLabelledDisk() {
+	u.entry.waitUntil("a node with the label has the update", func() bool { return bytes.Contains(u.labelled.store.ReadContent(), []byte(earlyText)) })
+	require.Empty(u.entry.t, u.entry.store.ReadContent())
+}
+
+func TestUpdateThatPrecedesTheEntryOfItsLabelIsQueuedAtANodeWithTheLabel(t *testing.T) {
+	early := sendBeforeLabelIsKnown(t)
+	early.answerOpen()
+	early.author.expectClose(websocket.StatusTryAgainLater, `lacks the document's label "europe"`)
+	early.requireOnlyOnLabelledDisk()
+}
+
+func TestLabelThatIsLearnedAfterTheHandshakeKeepsAnUpdateOffTheDisk(t *testing.T) {
+	configuration := &wire.Configuration{Members: []*wire.Member{{}}, Residency: "europe"}
+	for name, revealLabel := range map[string]func(*unlabelledNetwork){
+		"location record": func(network *unlabelledNetwork) { network.local.Store(configuration) },
+		"home shard":      func(network *unlabelledNetwork) { network.registered.Store(configuration) },
+		"gossip":          func(network *unlabelledNetwork) { network.hasForeignLabel.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			early := sendBeforeLabelIsKnown(t)
+			revealLabel(early.network)
+			early.author.expectUnconfirmedClose(websocket.StatusTryAgainLater)
+			early.requireOnlyOnLabelledDisk()
+		})
 	}
-	knownbug.ExpectFailure(t, symptom)
 }
 
 // journal/bugs/room-opens-before-its-label-is-known.md
 func TestUpdateThatPrecedesTheEntryOfItsLabelReachesNoOtherDisk(t *testing.T) {
-	entry, author, _ := sendBeforeLabelIsKnown(t)
-	author.closeSocket()
+	early := sendBeforeLabelIsKnown(t)
+	early.author.closeSocket()
 	var symptom error
-	if bytes.Contains(entry.store.ReadContent(), []byte(earlyText)) {
+	if bytes.Contains(early.entry.store.ReadContent(), []byte(earlyText)) {
 		symptom = errors.New("the store of the node without the label has the update")
 	}
 	knownbug.ExpectFailure(t, symptom)

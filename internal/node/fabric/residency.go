@@ -39,10 +39,11 @@ func (f *Fabric) ReadConfiguration(documentID string, done func(*wire.Configurat
 func (f *Fabric) ListShortLabels() []string { return f.placer.ListShortLabels() }
 
 // ListRoomHosts returns the nodes to which this one may proxy the Yjs clients of a document with label, nearest first.
-func (f *Fabric) ListRoomHosts(label, documentID string) (nodes []*wire.Node) {
+func (f *Fabric) ListRoomHosts(label, documentID string, omitsOwnDomain bool) (nodes []*wire.Node) {
 	group := location.Group{Key: location.DocumentKey(documentID), Residency: label}
 	for _, site := range f.placer.ListNearbySites(group) {
-		if peer := f.overlay.HostPeer(site, location.Position(group.Key), overlay.Constraints{Residency: label, NeedsNoSpace: true}); peer != nil {
+		peer := f.overlay.HostPeer(site, location.Position(group.Key), overlay.Constraints{Residency: label, NeedsNoSpace: true})
+		if peer != nil && (!omitsOwnDomain || peer.Node().FailureDomain != f.env.Self.FailureDomain) {
 			nodes = append(nodes, peer.Node())
 		}
 		if len(nodes) == roomHostCount {

@@ -13,6 +13,7 @@ export interface Scenario {
 export interface Result {
   isValid: boolean;
   hasDependencies: boolean[];
+  accepted: Uint8Array[];
   added: Uint8Array[];
   merged: Uint8Array[];
   parts: Uint8Array[];

@@ -2,7 +2,8 @@
 //
 // The protocol has no acks, so a client that closes its tab cannot know whether its last updates are stored. A
 // connection that ends with such updates adds them to the node's Queue as one Entry. The queue is in the node's
-// store, so a restart reopens it, and it has no timeout and evicts nothing. An entry leaves it in one of three ways:
+// store, so a restart reopens it, and it has no timeout and evicts nothing. A node in another failure domain queues a copy.
+// An entry leaves it in one of three ways:
 //
 //   - The document has all of its updates.
 //   - The rest of them lacks a dependency, and is parked in the document.

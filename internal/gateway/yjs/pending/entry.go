@@ -15,7 +15,7 @@ type Entry struct {
 	IsBot, KeepsDeleted bool
 	// Residency is the document's label, or empty.
 	Residency string
-	// IsForeign is set if the node has found out only after the handshake that it lacks the document's label. The entry then stays in memory.
+	// IsForeign is set if the node has found out only after the handshake that it may lack the document's label. The entry then stays in memory.
 	IsForeign bool
 	// HistoryID is the history against which Accepted was checked, or 0 if the client has seen none on this connection.
 	HistoryID uint64

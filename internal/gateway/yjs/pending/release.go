@@ -2,8 +2,10 @@ package pending
 
 import (
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -24,6 +26,8 @@ type release struct {
 	// version is what the attempt has read. outline has at least the content of that, and the attempt's own edits.
 	version version
 	outline yjs.Outline
+	// keepsDeleted is the document's wire.FlagKeepDeleted.
+	keepsDeleted bool
 	// editCount counts those edits.
 	editCount int
 }
@@ -48,6 +52,7 @@ func (r *release) releaseEntries(ctx context.Context) error {
 		return failure
 	}
 	r.version = version{response.GetPage().GetHistoryId(), response.GetPage().GetSeq(), r.fabric.CanPark()}
+	r.keepsDeleted = response.GetPage().GetFlags()&wire.FlagKeepDeleted != 0
 	// An append would create a document that has been lost, and so block its restore.
 	err := r.removeFinished(ctx, func(ticket *Ticket) (bool, error) {
 		return isDeleted || ticket.historyID != 0 && r.version.historyID == 0, nil
@@ -170,7 +175,7 @@ func (r *release) appendEdits(ctx context.Context, entry *Entry, edits [][]byte)
 	if len(edits) == 0 {
 		return nil
 	}
-	merged := yjs.MergeValidUpdates(edits)
+	merged := r.omitDeletedContent(entry, yjs.MergeValidUpdates(edits))
 	if split, _ := SplitPending(&r.outline, nil, yjs.ParseValidUpdate(merged)); len(split) > 1 {
 		if failure := r.appendEdit(ctx, entry, split[0]); failure != nil {
 			return failure
@@ -195,19 +200,33 @@ func (r *release) appendEdits(ctx context.Context, entry *Entry, edits [][]byte)
 	return failure
 }
 
+// omitDeletedContent keeps what the author of entry has inserted and deleted from the clients that have connected since.
+func (r *release) omitDeletedContent(entry *Entry, update []byte) []byte {
+	if r.keepsDeleted || entry.KeepsDeleted {
+		return update
+	}
+	return yjs.ParseValidUpdate(update).OmitDeletedContent().Encode()
+}
+
 func (r *release) appendEdit(ctx context.Context, entry *Entry, data []byte) *protocol.Error {
 	if len(data) > service.MaxDocumentBytes {
 		// No frame between nodes holds this edit, but it may fit once it is compacted.
 		return protocol.NewError(protocol.CodeDocumentTooLarge, "the edit has %d bytes", len(data))
 	}
 	_, failure := r.submitRequest(ctx, r.newAppendRequest(entry, &wire.Append{
-		ClientId: service.MakeRequestClientID(rand.Text()), FirstClientSeq: 1, IsAnonymous: true, Edits: [][]byte{data},
+		ClientId: deriveClientID(entry, data), FirstClientSeq: 1, IsAnonymous: true, Edits: [][]byte{data},
 		Subject: entry.Subject, IsBot: entry.IsBot, Flags: entry.getFlags(),
 	}))
 	if failure == nil {
 		r.recordEdit(data)
 	}
 	return failure
+}
+
+// deriveClientID returns the same ID for each copy of entry, so that the client's window stores data once.
+func deriveClientID(entry *Entry, data []byte) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%x %d %s", sha256.Sum256(data), entry.ClosedAt.UnixMilli(), entry.Subject))
+	return service.MakeRequestClientID(base32.StdEncoding.EncodeToString(digest[:]))
 }
 
 func (r *release) newAppendRequest(entry *Entry, edits *wire.Append) *wire.Request {
@@ -225,7 +244,7 @@ func (r *release) recordEdit(data []byte) {
 
 // parkHeld hands the held updates to the document, which stores them for their author once it has their dependencies.
 func (r *release) parkHeld(ctx context.Context, entry *Entry) *protocol.Error {
-	data := entry.MergeHeld(&r.outline).Encode()
+	data := r.omitDeletedContent(entry, entry.MergeHeld(&r.outline).Encode())
 	if len(data) > service.MaxParkedBytes {
 		return protocol.NewError(protocol.CodeDocumentTooLarge, "a document parks at most %d bytes", service.MaxParkedBytes)
 	}

@@ -35,13 +35,15 @@ type Network interface {
 	ReadConfiguration(ctx context.Context, documentID string) (*wire.Configuration, error)
 	// ListNodes returns a few available nodes with label, nearest first.
 	ListNodes(ctx context.Context, label, documentID string) ([]*wire.Node, error)
+	// ListNodesInOtherDomains is ListNodes without the failure domain of this node. label may be empty.
+	ListNodesInOtherDomains(ctx context.Context, label, documentID string) ([]*wire.Node, error)
 	// DialNode returns a tunnel, which closes by itself when node fails or is revoked.
 	DialNode(ctx context.Context, node *wire.Node) (net.Conn, error)
 }
 
 // Dialer opens upstreams.
 type Dialer struct {
-	// Network is nil if no document has a label.
+	// Network is nil if there is no other node.
 	Network Network
 	Gate    *capacity.Gate
 

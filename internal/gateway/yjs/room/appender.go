@@ -241,16 +241,24 @@ func (a *appender) finishInput() (updates [][]byte, historyID uint64) {
 	return updates, a.historyID
 }
 
+// isStored follows finishInput, and reports whether every update has its ack.
+func (a *appender) isStored() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.updates) == 0 && a.unadmitted == nil
+}
+
 // finish waits for the worker. It reports whether every update is stored, and why the worker has given up.
 func (a *appender) finish() (isStored bool, failure *protocol.Error) {
 	a.waitForWorker(context.Background())
+	isStored = a.isStored()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.failure == nil {
 		identity := author{*a.clientID.Load(), a.firstClientSeq, cmp.Or(a.inheritedHistoryID, a.historyID)}
 		a.connection.handler.releaseAuthor(a.connection.getAuthorKey(), identity)
 	}
-	isStored, a.updates = len(a.updates) == 0 && a.unadmitted == nil, nil
+	a.updates = nil
 	return isStored, a.failure
 }
 

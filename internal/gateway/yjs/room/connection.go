@@ -92,6 +92,13 @@ func (h *Handler) authorizeClient(ctx context.Context, token, documentID string)
 	return grant, failure
 }
 
+// discardsDeleted reports whether neither the writer nor, as far as the room has read it, the document keeps deleted content.
+func (c *connection) discardsDeleted() bool {
+	c.room.mutex.Lock()
+	defer c.room.mutex.Unlock()
+	return c.appender.flags&wire.FlagKeepDeleted == 0 && c.member.isCurrent && !c.room.merged.Content.KeepsDeleted
+}
+
 func (c *connection) isRefused() bool { return c.refusal.Load() != nil }
 
 func (c *connection) handleDrain() {

@@ -22,6 +22,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/version"
@@ -94,6 +95,8 @@ type Handler struct {
 	unfinishedDownloads *lru.Cache[downloadKey, time.Time]
 	// residencies has the labels of some documents by ID. A label never changes, and an ID is never reused.
 	residencies *lru.Cache[string, string]
+	// sentCopies and waitingCopies have maxSentCopyCount and maxWaitingCopyCount.
+	sentCopies, waitingCopies *semaphore.Weighted
 	// awarenessClocks has the last clock of the clients that have left a room, which may have ended since.
 	awarenessClocks *lru.Cache[awarenessKey, uint64]
 
@@ -135,6 +138,7 @@ func New(config Config) *Handler {
 	h.unfinishedDownloads, _ = lru.New[downloadKey, time.Time](maxUnfinishedDownloads)
 	h.residencies, _ = lru.New[string, string](maxCachedResidencies)
 	h.awarenessClocks, _ = lru.New[awarenessKey, uint64](maxAwarenessClocks)
+	h.sentCopies, h.waitingCopies = semaphore.NewWeighted(maxSentCopyCount), semaphore.NewWeighted(maxWaitingCopyCount)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.refusals = yprotocol.NewRefusalLimiter(config.Limits.RefusalDelay, config.MaxConnections, h.ctx.Done())
 	h.metrics = registerMetrics(h)

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -21,8 +22,10 @@ type handover struct {
 	hasHeld bool
 	// hasClientLeft is false if the node has closed the connection, so that the client knows to send its updates again.
 	hasClientLeft bool
-	// loss is nil if every update is stored or durably queued.
+	// loss is nil if every update is stored, or durably queued in two failure domains.
 	loss *protocol.Error
+	// activateCopy is nil unless another node has the entry.
+	activateCopy func()
 }
 
 // handOverUpdates follows the connection's last message, and returns when its updates are stored or durably queued.
@@ -34,7 +37,7 @@ func (c *connection) handOverUpdates() handover {
 	c.storeReadyUpdates()
 	entry := &pending.Entry{
 		DocumentID: c.room.documentID, Subject: c.subject, IsBot: c.isBot, KeepsDeleted: c.appender.flags == compaction.GetAppendFlags(true),
-		ClosedAt: time.Now(), Backlog: c.sequencer.takeBacklog(), Residency: c.residency, IsForeign: c.room.isForeign.Load(),
+		ClosedAt: time.Now(), Backlog: c.sequencer.takeBacklog(),
 	}
 	c.appender.recordHistory(c.room.inbox.historyID.Load())
 	entry.Accepted, entry.HistoryID = c.appender.finishInput()
@@ -42,11 +45,14 @@ func (c *connection) handOverUpdates() handover {
 		entry.HoldAccepted()
 	}
 	result.hasHeld = len(entry.Held) > 0
+	var isLabelKnown bool
 	switch failure := c.getFailure(); {
 	case !result.hasHeld && len(entry.Accepted) == 0:
 	case result.isFinal(failure):
 		result.loss = failure
 	default:
+		entry.Residency, isLabelKnown = c.findLabel()
+		entry.IsForeign = !h.mayStoreContent(entry.Residency, isLabelKnown)
 		result.ticket = h.config.Queue.Add(entry)
 	}
 	h.removeWriter(c)
@@ -55,6 +61,13 @@ func (c *connection) handOverUpdates() handover {
 		if err := h.config.Queue.Write(context.WithoutCancel(h.ctx), result.ticket); err != nil {
 			h.config.Logger.Warn("unstored y-websocket updates are only in memory", "document_id", entry.DocumentID, "error", err)
 			result.loss = protocol.NewError(protocol.CodeUnavailable, "the unstored updates are only in the node's memory: %v", err)
+		}
+		var err error
+		if result.activateCopy, err = h.sendEntryCopy(entry, isLabelKnown); err != nil {
+			result.loss = cmp.Or(result.loss, protocol.NewError(protocol.CodeUnavailable, "the unstored updates are only on the node's disk: %v", err))
+		}
+		if !result.hasHeld && c.appender.isStored() {
+			result.loss = nil
 		}
 	}
 	return result
@@ -97,6 +110,9 @@ func (h handover) isFinal(failure *protocol.Error) bool {
 func (c *connection) finishWriting(result handover) {
 	h := c.handler
 	isStored, failure := c.appender.finish()
+	if result.activateCopy != nil {
+		defer result.activateCopy()
+	}
 	if result.ticket == nil {
 		return
 	}

@@ -16,6 +16,8 @@ const (
 	maxCachedResidencies = 1 << 14
 	// homeShardDelay is the time without the owner's answer after which the home shard is asked for a label too.
 	homeShardDelay = 250 * time.Millisecond
+	// labelLookupTimeout bounds the lookup at the end of a connection.
+	labelLookupTimeout = time.Second
 )
 
 // ResolveResidency returns the label of a document, which it creates for a writer if needed. It precedes the client's first message, because
@@ -41,8 +43,8 @@ func (h *Handler) ResolveResidency(ctx context.Context, documentID string, grant
 		if label, failure = h.readLabel(ctx, documentID, request); failure != nil {
 			return "", failure
 		}
-		h.residencies.Add(documentID, label)
 	}
+	h.residencies.Add(documentID, label)
 	return label, problem.FromWire(request.Residency.CheckDocument(label))
 }
 
@@ -77,6 +79,34 @@ func (h *Handler) readLabel(ctx context.Context, documentID string, request *wir
 	return "", failure
 }
 
+// findLabel returns the document's label for the queue. The handshake has skipped that lookup if the node had heard of no label that it lacks.
+func (c *connection) findLabel() (label string, isKnown bool) {
+	h, documentID := c.handler, c.room.documentID
+	if known := c.room.label.Load(); known != nil {
+		return *known, true
+	}
+	if label, isKnown = h.residencies.Get(documentID); isKnown || c.residency != "" {
+		return cmp.Or(c.residency, label), true
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, labelLookupTimeout)
+	defer cancel()
+	if label, isKnown = h.config.Proxy.FindLabel(ctx, documentID, false); !isKnown && h.config.CheckHealth() == nil {
+		label, isKnown = h.config.Proxy.FindLabel(ctx, documentID, true)
+	}
+	if !isKnown && c.room.label.Load() != nil {
+		return *c.room.label.Load(), true
+	}
+	return label, isKnown
+}
+
+// mayStoreContent reports whether this node's disk may have updates of a document with label, or of any document if that is unknown.
+func (h *Handler) mayStoreContent(label string, isKnown bool) bool {
+	if isKnown {
+		return !h.config.Proxy.IsForeign(label)
+	}
+	return !h.config.Proxy.HasForeignLabel()
+}
+
 // NewForeignError returns the refusal of a node that must not have the room of a document with label. It is retryable.
 func NewForeignError(label string) *wire.Error {
 	return wire.NewError(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node lacks the document's label %q", label)
@@ -84,8 +114,11 @@ func NewForeignError(label string) *wire.Error {
 
 // dropForeignContent ends a room that has opened before its node knew that any site has the label. Its clients are proxied when they return.
 func (r *room) dropForeignContent(batch *events) {
-	if label := batch.head.GetResidency(); label != "" && r.handler.config.Proxy.IsForeign(label) {
-		r.isForeign.Store(true)
+	if batch.head == nil {
+		return
+	}
+	label := batch.head.Residency
+	if r.label.Store(&label); label != "" && r.handler.config.Proxy.IsForeign(label) {
 		r.handler.residencies.Add(r.documentID, label)
 		*batch = events{failure: NewForeignError(label)}
 	}

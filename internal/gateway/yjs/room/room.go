@@ -49,8 +49,8 @@ type room struct {
 	// loadEnded is closed when isLoaded or failure is set, or the document is not found.
 	loadEnded chan struct{}
 	isLoaded  atomic.Bool
-	// isForeign is set by dropForeignContent.
-	isForeign atomic.Bool
+	// label is nil until dropForeignContent has seen a head.
+	label atomic.Pointer[string]
 
 	// processInbox owns these fields. subscription is nil while the document does not exist.
 	subscription        service.Session

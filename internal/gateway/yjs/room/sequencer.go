@@ -28,8 +28,9 @@ type sequencer struct {
 	connection *connection
 	document   lockedDocument
 
-	mutex   sync.Mutex
-	backlog pending.Backlog
+	mutex      sync.Mutex
+	backlog    pending.Backlog
+	incomplete incompleteChange
 	// accepted extends the room's state vector by the updates that the appender has received.
 	accepted yjs.StateVector
 	// heldVector extends that by backlog.Held. It is nil unless a Hocuspocus client has a held update.
@@ -98,7 +99,7 @@ func (s *sequencer) extendHeldVector(update *yjs.Update) {
 func (s *sequencer) handleStep2(update *yjs.Update) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.backlog.Held) > 0 {
+	if s.backlog.Held = append(s.backlog.Held, s.takeIncomplete()...); len(s.backlog.Held) > 0 {
 		data := update.Encode()
 		release := s.connection.handler.config.Compaction.AdmitInput(len(data) + sumLengths(s.backlog.Held))
 		update = s.backlog.MergeHeld(s.document, data)
@@ -106,7 +107,11 @@ func (s *sequencer) handleStep2(update *yjs.Update) {
 	}
 	s.backlog, s.isAnswerDue = pending.Backlog{IsOrdered: true}, false
 	s.shrinkMemory()
-	if !update.IsEmpty() {
+	if update = s.withholdIncomplete(update); !update.IsEmpty() {
+		// A Y.UndoManager keeps what was pasted and deleted offline, which clients that have connected since must not get.
+		if s.connection.discardsDeleted() {
+			update = update.OmitDeletedContent()
+		}
 		edits, extension := pending.SplitPending(s.document, s.accepted, update)
 		maps.Copy(s.accepted, extension)
 		s.enqueueEdits(edits...)
@@ -170,7 +175,7 @@ func (s *sequencer) checkHeld() {
 }
 
 func (s *sequencer) reportAccepted() {
-	if len(s.backlog.Held) == 0 && !s.isFinished {
+	if len(s.backlog.Held) == 0 && s.incomplete.data == nil && !s.isFinished {
 		s.connection.socket.HandleAccepted(s.connection.appender.getEndPosition())
 	}
 }
@@ -193,6 +198,7 @@ func (s *sequencer) takeBacklog() pending.Backlog {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	backlog := s.backlog
+	backlog.Held = append(backlog.Held, s.takeIncomplete()...)
 	if backlog.IsOrdered && len(s.accepted) > 0 {
 		backlog.Claimed = s.accepted // Another history may lack the connection's earlier insertions.
 	}

@@ -27,6 +27,8 @@ type result struct {
 	IsValid bool `json:"isValid"`
 	// HasDependencies has the answer for each update on its arrival.
 	HasDependencies []bool `json:"hasDependencies"`
+	// Accepted has what a room stores of each update as a sync step 2: no incomplete change, and no deleted content.
+	Accepted [][]byte `json:"accepted"`
 	// Each list of updates is equivalent to the scenario's.
 	Added  [][]byte `json:"added"`
 	Merged [][]byte `json:"merged"`
@@ -62,7 +64,9 @@ func runScenario(input scenario) (output result) {
 			if err != nil {
 				return result{}
 			}
-			_, hasDependencies := document.ExtendVector(nil, update)
+			extension, hasDependencies := document.ExtendVector(nil, update)
+			complete, _ := document.SplitIncomplete(document.Subtract(update), extension)
+			output.Accepted = append(output.Accepted, complete.OmitDeletedContent().Encode())
 			output.HasDependencies = append(output.HasDependencies, hasDependencies)
 			output.Added = append(output.Added, document.Apply(update).Encode())
 		}
