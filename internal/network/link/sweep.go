@@ -82,5 +82,5 @@ func (s *sweeper) sweepLinks() {
 	m.updatePacketLoss()
 	m.activeLinks.selectActiveLinks()
 	m.tracker.WidenIsolationCheck()
-	m.uplink.meter.rate.ageEstimates()
+	m.uplink.meter.rate.ageEstimates(m.env.Clock.Now())
 }

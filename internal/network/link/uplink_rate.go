@@ -110,9 +110,12 @@ func (r *uplinkRate) increaseRate(now time.Duration) {
 }
 
 // ageEstimates is called in each sweepInterval.
-func (r *uplinkRate) ageEstimates() {
+func (r *uplinkRate) ageEstimates(now time.Duration) {
 	r.scaleRate(1 + idleIncrease)
-	r.peakDeliveryRate *= 1 - peakDecay
+	// Distant references report one queue several times. Each decrease would otherwise have a lower floor than the last.
+	if isDraining := r.pauseDeadline == 0 && now-r.decreasedAt <= 2*r.getDrainDuration(); !isDraining {
+		r.peakDeliveryRate *= 1 - peakDecay
+	}
 }
 
 func (r *uplinkRate) scaleRate(factor float64) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bivane/fabric/internal/format/wire"
-	"github.com/bivane/fabric/internal/harness/knownbug"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -103,16 +102,9 @@ func TestFreeUplinkDelaysNoDocument(t *testing.T) {
 }
 
 func TestLongerPathDoesNotThrottleTheUplinkForLong(t *testing.T) {
-	require.NoError(t, newLinkWorld(t).checkRateOnLongerPaths())
-}
-
-// journal/decisions/stolen-machine.md. About one seed in ten shows the bug, and each change of timing selects others.
-func TestLongerPathThrottlesTheUplinkWithNoSeed(t *testing.T) {
-	var symptom error
-	for seed := uint64(1); seed <= 200 && symptom == nil; seed++ {
-		symptom = newSeededLinkWorld(t, seed).checkRateOnLongerPaths()
+	for seed := uint64(1); seed <= 16; seed++ {
+		require.NoError(t, newSeededLinkWorld(t, seed).checkRateOnLongerPaths(), "seed=%d", seed)
 	}
-	knownbug.ExpectFailure(t, symptom)
 }
 
 // checkRateOnLongerPaths returns an error unless a transfer uses over 75% of the uplink 10 s after each rise of its RTT.
