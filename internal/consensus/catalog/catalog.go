@@ -10,6 +10,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/disk"
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/prefetch"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/network/link"
@@ -26,7 +27,7 @@ type Counts struct {
 
 // Catalog holds the metadata of one node's replicas.
 type Catalog struct {
-	// OnWrite, unless it is nil, receives each state that WriteState stores. It must not use the catalog.
+	// OnWrite, unless it is nil, receives each state that WriteState stores. It must neither use the catalog nor keep the state.
 	OnWrite func(key string, state *wire.ReplicaState)
 
 	env *host.Environment
@@ -43,15 +44,17 @@ type Catalog struct {
 	// dormantGroupIDs has the groups of the dormant replicas by key.
 	dormantGroupIDs map[string][]uint64
 	// inactive has the Quarantined and the Unregistered replicas by key.
-	inactive                 map[Lifecycle]map[string][]*wire.ReplicaState
-	counts                   Counts
-	dataBuffer, encodeBuffer []byte
-	missingLabel             string
+	inactive                            map[Lifecycle]map[string][]*wire.ReplicaState
+	counts                              Counts
+	dataBuffer, encodeBuffer, keyBuffer []byte
+	missingLabel                        string
+	// borrowed holds the last result of BorrowState that was not in memory.
+	borrowed stateBlock
 }
 
 // Open reads the catalog from the store of env.
 func Open(env *host.Environment, links *link.Manager) *Catalog {
-	nodes := &nodeTable{indexes: map[string]uint64{}}
+	nodes := newNodeTable()
 	c := &Catalog{
 		env: env, nodes: nodes,
 		index:           placementIndex{links: links, nodes: nodes, placements: map[string]*Placement{}, sharedCounts: link.WatchCounts{}},
@@ -125,6 +128,20 @@ func (c *Catalog) FindState(key string) *wire.ReplicaState {
 	return found.state
 }
 
+// BorrowState is FindState without an allocation. The state is valid until the next call, and the caller may change it only
+// for an immediate WriteAndRelease.
+func (c *Catalog) BorrowState(key string) *wire.ReplicaState {
+	found := c.entries.findEntry(key)
+	if found == nil {
+		return nil
+	}
+	if found.state != nil {
+		return found.state
+	}
+	c.borrowed = stateBlock{}
+	return c.decodeEntryInto(&c.borrowed, found)
+}
+
 // FindRecord returns the record of the active replica of key, or else its forwarding pointer, or nil.
 func (c *Catalog) FindRecord(key string) *wire.Record {
 	if state := c.FindState(key); state != nil {
@@ -133,8 +150,13 @@ func (c *Catalog) FindRecord(key string) *wire.Record {
 	return c.ReadForwardingPointer(key)
 }
 
+// decodeEntry returns a new state that shares only its nodes.
 func (c *Catalog) decodeEntry(e *entry) *wire.ReplicaState {
-	state := c.nodes.decodeCompact(c.getCompactState(e))
+	return c.decodeEntryInto(&stateBlock{}, e)
+}
+
+func (c *Catalog) decodeEntryInto(block *stateBlock, e *entry) *wire.ReplicaState {
+	state := c.nodes.decodeInto(block, c.getCompactState(e))
 	c.applyMark(e, state)
 	return state
 }
@@ -198,8 +220,11 @@ func (c *Catalog) WriteAndRelease(key string, state *wire.ReplicaState) {
 }
 
 func (c *Catalog) storeDirtyStates() {
-	for _, key := range c.dirtyKeys {
-		c.storeIfDirty(key)
+	for keys := range slices.Chunk(c.dirtyKeys, prefetch.MaxBatchSize) {
+		c.PrefetchStates(keys)
+		for _, key := range keys {
+			c.storeIfDirty(key)
+		}
 	}
 	clear(c.dirtyKeys)
 	c.dirtyKeys = c.dirtyKeys[:0]
@@ -228,7 +253,8 @@ func (c *Catalog) writeEntry(key string, state *wire.ReplicaState) *entry {
 // writeEncoded stores state, whose stored form is stored, and updates all of e but its data.
 func (c *Catalog) writeEncoded(e *entry, key string, state *wire.ReplicaState, stored []byte) {
 	c.indexEntry(e, state)
-	c.env.Disk.Set(Active.Table().Key(key), stored)
+	c.keyBuffer = append(append(c.keyBuffer[:0], byte(Active)), key...)
+	c.env.Disk.Set(c.keyBuffer, stored)
 	if c.OnWrite != nil {
 		c.OnWrite(key, state)
 	}

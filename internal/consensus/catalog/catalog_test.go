@@ -466,3 +466,23 @@ func TestReadersSeeEachWriteOfAClaim(t *testing.T) {
 		}
 	}
 }
+
+func TestBorrowedStateEqualsTheStoredOneWithAnyNumberOfMembers(t *testing.T) {
+	f, key := newFixture(), location.DocumentKey("notes")
+	f.CreateState(key, newState(1))
+	for _, nodeNumbers := range [][]int{{1, 2, 3, 4, 5, 6}, {3, 2, 1}, {2}} {
+		expected := newState(nodeNumbers...)
+		expected.Record.Configuration.FormerOwners = []*wire.Node{newNode(7)}
+		expected.Record.Configuration.PlacementHistory = make([]byte, 50*len(nodeNumbers))
+		f.WriteAndRelease(key, expected)
+		require.Equal(t, expected.String(), f.BorrowState(key).String())
+	}
+}
+
+func TestBorrowStateReturnsTheStateThatTheTurnShares(t *testing.T) {
+	f, key := newFixture(), location.DocumentKey("notes")
+	f.CreateState(key, newState(1, 2, 3))
+	require.Zero(t, testing.AllocsPerRun(1, func() { f.BorrowState(key) }))
+	require.Same(t, f.FindState(key), f.BorrowState(key))
+	require.Nil(t, f.BorrowState(location.DocumentKey("absent")))
+}

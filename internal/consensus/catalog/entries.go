@@ -86,8 +86,10 @@ func (t *entryTable) findIndex(target Cursor) (entries *[]entry, index int, isFo
 // searchTags returns the index of the first of tags that is not below tag. Tags are uniform, so it starts where that
 // is likely to be, and usually reads one cache line where a binary search reads four.
 func searchTags(tags []uint16, tag uint16) int {
-	return searchTagsNear(tags, len(tags)*int(tag)>>16, int(tag))
+	return searchTagsNear(tags, guessIndex(tags, tag), int(tag))
 }
+
+func guessIndex(tags []uint16, tag uint16) int { return len(tags) * int(tag) >> 16 }
 
 // searchTagsNear is an exponential search from guess.
 func searchTagsNear(tags []uint16, guess, tag int) int {
@@ -108,9 +110,10 @@ func (e *entry) compareTo(target Cursor) int {
 	return strings.Compare(e.getKey(), target.key)
 }
 
-// sortRanges follows the calls of appendEntry.
-func (t *entryTable) sortRanges() {
-	for rangeIndex, entries := range t.ranges {
+// sortRanges follows the calls of appendEntry, for the ranges in [start, end).
+func (t *entryTable) sortRanges(start, end int) {
+	for rangeIndex := start; rangeIndex < end; rangeIndex++ {
+		entries := t.ranges[rangeIndex]
 		slices.SortFunc(entries, func(a, b entry) int { return a.compareTo(Cursor{b.position, b.getKey()}) })
 		t.tags[rangeIndex] = make([]uint16, len(entries))
 		for index := range entries {

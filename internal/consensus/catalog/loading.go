@@ -18,15 +18,20 @@ func (c *Catalog) loadEntries() {
 				reading, start, hasMore = c.readBatch(reading, start)
 			}
 		}
-		index := func() { c.indexBatch(indexing) }
-		if c.env.RunBeside != nil {
-			c.env.RunBeside(read, index)
-		} else {
-			read()
-			index()
-		}
+		c.runConcurrently(read, func() { c.indexBatch(indexing) })
 	}
-	c.entries.sortRanges()
+	const middleIndex = location.ShardCount / 2
+	c.runConcurrently(func() { c.entries.sortRanges(0, middleIndex) }, func() { c.entries.sortRanges(middleIndex, location.ShardCount) })
+}
+
+// runConcurrently runs foreground, which may use the store, and background. A simulation runs them in that order.
+func (c *Catalog) runConcurrently(foreground, background func()) {
+	if c.env.RunBeside != nil {
+		c.env.RunBeside(foreground, background)
+	} else {
+		foreground()
+		background()
+	}
 }
 
 // readBatch appends the next keys from start on, and their stored states. If hasMore is set, the next batch begins at nextStart.

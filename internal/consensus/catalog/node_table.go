@@ -10,8 +10,9 @@ import (
 )
 
 // The nodes in a configuration are more than half of a stored state, and thousands of groups have the same few. The compact
-// form of a state is therefore its stored form without them, preceded by a list of references to a nodeTable. Every other
-// field passes through unread, so a new one needs no change here.
+// form of a state is therefore its stored form without them, preceded by a list of references to a nodeTable. The rest of each
+// member follows the reference to its node, so that it can be decoded into a stateBlock. Every other field passes through
+// unread, so a new one needs no change here.
 
 // These are the numbers of the fields that lead from a wire.ReplicaState to a wire.Node.
 const (
@@ -62,8 +63,14 @@ func getFieldRole(parent fieldRole, number protowire.Number) fieldRole {
 type nodeTable struct {
 	nodes   []*wire.Node
 	indexes map[string]uint64
+	// indexesByPointer has the elements of nodes.
+	indexesByPointer map[*wire.Node]uint64
 	// references, stripped and scratch are reused by each call.
 	references, stripped, scratch []byte
+}
+
+func newNodeTable() *nodeTable {
+	return &nodeTable{indexes: map[string]uint64{}, indexesByPointer: map[*wire.Node]uint64{}}
 }
 
 func (t *nodeTable) getIndex(encoded []byte) uint64 {
@@ -71,12 +78,16 @@ func (t *nodeTable) getIndex(encoded []byte) uint64 {
 	if !isKnown {
 		index = uint64(len(t.nodes))
 		t.indexes[string(encoded)], t.nodes = index, append(t.nodes, disk.Decode[wire.Node](encoded))
+		t.indexesByPointer[t.nodes[index]] = index
 	}
 	return index
 }
 
 // getNodeIndex returns the index of the node that equals node.
 func (t *nodeTable) getNodeIndex(node *wire.Node) uint64 {
+	if index, isShared := t.indexesByPointer[node]; isShared {
+		return index
+	}
 	t.scratch = disk.AppendEncoded(t.scratch[:0], node)
 	return t.getIndex(t.scratch)
 }
@@ -88,29 +99,33 @@ func (t *nodeTable) appendCompact(buffer, stored []byte) []byte {
 	return append(protowire.AppendBytes(buffer, t.references), t.stripped...)
 }
 
-// appendStripped appends message without its nodes, which it adds to t.references.
+// appendStripped appends message without its nodes and members, which it adds to t.references.
 func (t *nodeTable) appendStripped(buffer, message []byte, parent fieldRole) []byte {
-	for len(message) > 0 {
-		number, wireType, tagLength := protowire.ConsumeTag(message)
-		field := message[:tagLength+protowire.ConsumeFieldValue(number, wireType, message[tagLength:])]
-		message = message[len(field):]
-		role := getFieldRole(parent, number)
+	copiedOffset := 0
+	for offset := 0; offset < len(message); {
+		field := wire.LocateField(message, offset)
+		role := getFieldRole(parent, field.Number)
 		if role == roleOpaque {
-			buffer = append(buffer, field...)
+			offset = field.End
 			continue
 		}
-		value, _ := protowire.ConsumeBytes(field[tagLength:])
-		if role < roleState {
+		buffer = append(buffer, message[copiedOffset:offset]...)
+		start, value := len(buffer), message[field.ValueStart:field.End]
+		switch {
+		case role < roleState:
 			t.references = binary.AppendUvarint(t.references, t.getIndex(value)<<nodeRoleBits|uint64(role))
-			continue
+		case role == roleMember:
+			buffer = t.appendStripped(buffer, value, role)
+			t.references, buffer = protowire.AppendBytes(t.references, buffer[start:]), buffer[:start]
+		default:
+			// The new length is not greater, so it fits the bytes of the old one. A varint may have leading zeros.
+			buffer = t.appendStripped(append(buffer, message[offset:field.ValueStart]...), value, role)
+			valueStart := start + field.ValueStart - offset
+			putPaddedUvarint(buffer[start+field.TagEnd-offset:valueStart], len(buffer)-valueStart)
 		}
-		// The new length is not greater, so it fits the bytes of the old one. A varint may have leading zeros.
-		buffer = append(buffer, field[:len(field)-len(value)]...)
-		start := len(buffer)
-		buffer = t.appendStripped(buffer, value, role)
-		putPaddedUvarint(buffer[start-(len(field)-len(value)-tagLength):start], len(buffer)-start)
+		offset, copiedOffset = field.End, field.End
 	}
-	return buffer
+	return append(buffer, message[copiedOffset:]...)
 }
 
 // putPaddedUvarint encodes value in exactly the bytes of target.
@@ -121,41 +136,44 @@ func putPaddedUvarint(target []byte, value int) {
 	target[len(target)-1] &^= 0x80
 }
 
-// decodeCompact returns a new state that shares only its nodes.
-func (t *nodeTable) decodeCompact(compact string) *wire.ReplicaState {
-	return t.decodeInto(&stateBlock{}, compact)
-}
-
 // stateBlock gives the messages of a state one allocation and adjacent cache lines. The decoder fills the messages that exist.
 type stateBlock struct {
-	state         wire.ReplicaState
-	record        wire.Record
-	configuration wire.Configuration
-	members       [3]*wire.Member
+	state wire.ReplicaState
+	recordBlock
+}
+
+type recordBlock struct {
+	record         wire.Record
+	configuration  wire.Configuration
+	memberPointers [3]*wire.Member
+	members        [3]wire.Member
 }
 
 // decodeInto takes an empty block.
 func (t *nodeTable) decodeInto(block *stateBlock, compact string) *wire.ReplicaState {
 	t.scratch = append(t.scratch[:0], compact...)
 	references, length := protowire.ConsumeBytes(t.scratch)
-	block.state.Record, block.record.Configuration, block.configuration.Members = &block.record, &block.configuration, block.members[:0]
+	block.state.Record, block.record.Configuration = &block.record, &block.configuration
 	disk.DecodeInto(&block.state, t.scratch[length:])
-	t.attachNodes(&block.configuration, references)
+	t.attachReferences(&block.recordBlock, references)
 	return &block.state
 }
 
-// decodeRecord returns a new record that shares only its nodes.
+// decodeRecord returns a new record that shares only its nodes. encoded has a configuration.
 func (t *nodeTable) decodeRecord(encoded []byte) *wire.Record {
 	t.references = t.references[:0]
 	t.stripped = t.appendStripped(t.stripped[:0], encoded, roleRecord)
-	record := disk.Decode[wire.Record](t.stripped)
-	t.attachNodes(record.Configuration, t.references)
-	return record
+	block := &recordBlock{}
+	block.record.Configuration = &block.configuration
+	disk.DecodeInto(&block.record, t.stripped)
+	t.attachReferences(block, t.references)
+	return &block.record
 }
 
-// attachNodes undoes appendStripped.
-func (t *nodeTable) attachNodes(configuration *wire.Configuration, references []byte) {
-	memberIndex := 0
+// attachReferences undoes appendStripped.
+func (t *nodeTable) attachReferences(block *recordBlock, references []byte) {
+	configuration := &block.configuration
+	configuration.Members = block.memberPointers[:0]
 	for len(references) > 0 {
 		reference, length := binary.Uvarint(references)
 		references = references[length:]
@@ -165,8 +183,21 @@ func (t *nodeTable) attachNodes(configuration *wire.Configuration, references []
 		case roleCopyHolder:
 			configuration.CopyHolders = append(configuration.CopyHolders, node)
 		default:
-			configuration.Members[memberIndex].Node = node
-			memberIndex++
+			encoded, length := protowire.ConsumeBytes(references)
+			member := block.addMember()
+			disk.DecodeInto(member, encoded)
+			member.Node, references = node, references[length:]
 		}
 	}
+}
+
+// addMember appends an empty member to the configuration of b.
+func (b *recordBlock) addMember() (member *wire.Member) {
+	if index := len(b.configuration.Members); index < len(b.members) {
+		member = &b.members[index]
+	} else {
+		member = &wire.Member{}
+	}
+	b.configuration.Members = append(b.configuration.Members, member)
+	return member
 }
