@@ -91,10 +91,12 @@ func AnswerWithoutCore(state *wire.ReplicaState, message *wire.RaftMessage) (ans
 }
 
 // AppendWithoutCore returns the response that a Core with state would give to message, if that step would only append the
-// entries. Otherwise it returns false. That covers the next entries of the recorded owner for a follower whose whole log is applied.
+// entries. Otherwise it returns false. The log must end at the checkpoint. That covers the next entries of the recorded owner, in its
+// epoch or in a term in which it has the replica's vote.
 func AppendWithoutCore(state *wire.ReplicaState, message *wire.RaftMessage) (response Response, isAppended bool) {
 	last := Position{state.CheckpointTerm, state.CheckpointIndex}
-	if raftpb.MessageType(message.Type) != raftpb.MsgApp || !isFromRecordedOwner(state, message) || state.HasTail || len(message.Entries) == 0 ||
+	isFromReelectedOwner := message.Term == state.Term && message.From == state.Record.OwnerId && message.From == state.Vote
+	if raftpb.MessageType(message.Type) != raftpb.MsgApp || !isFromRecordedOwner(state, message) && !isFromReelectedOwner || len(message.Entries) == 0 ||
 		(Position{message.LogTerm, message.Index}) != last || state.Commit != last.Index || message.Commit > last.Index {
 		return Response{}, false
 	}

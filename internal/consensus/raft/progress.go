@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/prefetch"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -113,3 +114,6 @@ func (l progressList) hasQuorum(counts func(*Progress) bool) bool {
 	}
 	return tally.HasQuorum()
 }
+
+// PrefetchProgress brings the list into the processor's cache.
+func (l progressList) PrefetchProgress() { prefetch.Slice(l) }

@@ -39,6 +39,18 @@ func (c *Core) handleVoteRequest(request *wire.RaftMessage) {
 	c.outbox.addResponse(response)
 }
 
+// VoteWithoutCore changes state as a Core would for request, and returns its response, if that step would only grant a vote in a new
+// term. Otherwise it changes nothing and returns false. The log must end at the checkpoint, and have reached its minimum.
+// That covers the recorded owner after its restart. The caller stores state before it sends the response.
+func VoteWithoutCore(state *wire.ReplicaState, request *wire.RaftMessage) (response Response, isGranted bool) {
+	if raftpb.MessageType(request.Type) != raftpb.MsgVote || request.Term <= state.Term || request.From != state.Record.OwnerId ||
+		request.LogTerm != state.CheckpointTerm || request.Index != state.CheckpointIndex {
+		return Response{}, false
+	}
+	state.Term, state.Vote = request.Term, request.From
+	return Response{Type: raftpb.MsgVoteResp, To: request.From, Term: request.Term}, true
+}
+
 // mustReject holds the two rules that make elections safe. One vote in each term allows only one leader
 // in it. No vote for a log that is behind gives that leader every committed entry, because its quorum
 // intersects the quorum of each commit.

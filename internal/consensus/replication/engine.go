@@ -116,6 +116,8 @@ type Engine struct {
 	lastStorageID storageID
 	// flushQueue holds the replicas with work for the end of the turn.
 	flushQueue []*Replica
+	// expectedKeys holds the keys of ExpectRequest that fill no batch yet.
+	expectedKeys []string
 	// outbox serves the steps of all replicas, so it stays in the processor's cache.
 	outbox        raft.Outbox
 	responses     responseQueue
@@ -156,6 +158,7 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler, regi
 	engine.newOwners.timer = env.Clock.NewTimer(engine.newOwners.closeUnused)
 	engine.unloadTimer = env.Clock.NewTimer(engine.unloadIdleReplicas)
 	engine.openCatalog()
+	links.PrefetchRecipients = engine.prefetchRecipients
 	engine.discardIncompleteTransfers()
 	return engine
 }

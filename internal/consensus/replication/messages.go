@@ -76,7 +76,7 @@ func isRecipient(state *wire.ReplicaState, message envelope) bool {
 // handleWhileClosed handles a message that needs only the stored state of its recipient, and reports whether it did. The
 // followers of a document that is only read therefore stay closed.
 func (e *Engine) handleWhileClosed(from *link.Peer, key string, message *wire.RaftMessage) bool {
-	state := e.catalog.FindState(key)
+	state := e.catalog.BorrowState(key)
 	if !isRecipient(state, message) {
 		return false
 	}
@@ -88,7 +88,7 @@ func (e *Engine) handleWhileClosed(from *link.Peer, key string, message *wire.Ra
 		}
 		return !message.Urgent
 	}
-	if e.appendWhileClosed(from, key, state, message) {
+	if e.appendWhileClosed(from, key, state, message) || e.voteWhileClosed(from, key, state, message) {
 		return true
 	}
 	answer, isAnswered := raft.AnswerWithoutCore(state, message)
@@ -117,7 +117,7 @@ func (e *Engine) HandleRaftMessage(from *link.Peer, key string, message *wire.Ra
 			return
 		}
 		if !wasLoaded {
-			replica.isNewFollower = !replica.state.HasTail && !location.IsShardKey(key)
+			replica.isNewFollower = replica.log.Last() == getCheckpoint(replica.state) && !location.IsShardKey(key)
 		}
 	}
 	// The endpoint is in the replica's own memory, whereas the member's name costs three cache misses.

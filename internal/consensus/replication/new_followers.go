@@ -22,26 +22,59 @@ func (e *Engine) shouldEvict() bool { return len(e.loaded) >= e.getEvictionCount
 // When many documents are written at once, most get no second edit, and their followers would fill the memory until the owners
 // close them. A follower that was loaded without a tail is therefore evicted in the turn of its first edit, while the processor's
 // cache still has it: it is unloaded with its tail in the tailCache. Its next message loads it again, and it then stays.
-// If the owner has resumed its term, the first edit needs no load at all.
+// If the last owner has resumed its term or is elected again, the first edit needs no load at all.
+
+// canStayClosed reports whether the node would evict the follower with state, and message is from the member that it names.
+func (e *Engine) canStayClosed(from *link.Peer, state *wire.ReplicaState, message *wire.RaftMessage) bool {
+	return len(e.loaded)+1 >= e.getEvictionCount() && !isForged(state, from, message.From)
+}
+
+// voteWhileClosed grants the vote that the recovered, closed replica with state would after a load, and reports whether it did.
+func (e *Engine) voteWhileClosed(from *link.Peer, key string, state *wire.ReplicaState, message *wire.RaftMessage) bool {
+	if !e.canStayClosed(from, state, message) || !e.catalog.HasFingerprint(key) {
+		return false
+	}
+	response, isGranted := raft.VoteWithoutCore(state, message)
+	if !isGranted {
+		return false
+	}
+	// An entry follows a vote, and then needs no second write.
+	state.HasTail = true
+	e.tails.addEntries(state.StorageId, nil)
+	e.catalog.WriteAndRelease(key, state)
+	vote := newClosedResponse(key, message, response)
+	vote.describeVoter(state.Record.Configuration, state.CheckpointIndex)
+	e.env.Disk.AfterSync(func() { from.Send(&vote.envelope) })
+	return true
+}
 
 // appendWhileClosed gives the recovered, closed replica with state the tail that a load, a step and an eviction would, and reports
 // whether it did.
 func (e *Engine) appendWhileClosed(from *link.Peer, key string, state *wire.ReplicaState, message *wire.RaftMessage) bool {
+	if !e.canStayClosed(from, state, message) || !e.catalog.HasFingerprint(key) && !e.tails.isKnownEmpty(state) {
+		return false
+	}
 	response, isAppended := raft.AppendWithoutCore(state, message)
-	if !isAppended || len(e.loaded)+1 < e.getEvictionCount() || !e.catalog.HasFingerprint(key) || slices.ContainsFunc(message.Entries, isControlEntry) ||
-		isForged(state, from, message.From) || !e.tails.addEntries(state.StorageId, slices.Clone(message.Entries)) {
+	if !isAppended || !slices.ContainsFunc(message.Entries, isCommand) || slices.ContainsFunc(message.Entries, (*wire.Entry).GetIsConfiguration) ||
+		!e.tails.addEntries(state.StorageId, slices.Clone(message.Entries)) {
 		return false
 	}
 	newLogStore(e.env.Disk, state).writeEntries(message.Entries, state.CheckpointIndex, e.encodeBuffer[:])
-	state.HasTail = true
-	e.catalog.WriteAndRelease(key, state)
-	ack := newOutgoingMessage(response.Type, response.To, response.Term)
-	ack.envelope.Key, ack.GroupId, ack.From, ack.Index, ack.IsBackground = key, message.GroupId, state.ReplicaId, response.Index, message.IsBackground
+	if !state.HasTail {
+		state.HasTail = true
+		e.catalog.WriteAndRelease(key, state)
+	}
+	ack := newClosedResponse(key, message, response)
 	e.env.Disk.AfterSync(func() { from.Send(&ack.envelope) })
 	return true
 }
 
-func isControlEntry(entry *wire.Entry) bool { return !isCommand(entry) }
+func newClosedResponse(key string, request *wire.RaftMessage, response raft.Response) *outgoingMessage {
+	message := newOutgoingMessage(response.Type, response.To, response.Term)
+	message.envelope.Key, message.GroupId, message.From = key, request.GroupId, request.To
+	message.Index, message.IsBackground = response.Index, request.IsBackground
+	return message
+}
 
 // noteEntries takes the entries of a message that the replica has handled.
 func (r *Replica) noteEntries(entries []*wire.Entry) {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/wire"
 )
 
@@ -53,4 +54,52 @@ func TestFollowerOfASecondEditStaysLoaded(t *testing.T) {
 	})
 	require.EqualValues(t, 4, f.syncDisk()[0].Index)
 	require.Len(t, f.engine.Find(f.key).log.Unapplied(), 2)
+}
+
+// newClosedVoterFixture returns a closed follower that has granted its last owner, replica 2, the vote in term 3.
+func newClosedVoterFixture(t *testing.T) fixture {
+	f := newEvictedFixture(t)
+	f.receiveCloseNotice(2)
+	f.receiveMessage(raftpb.MsgVote, &wire.RaftMessage{From: 2, Term: 3, LogTerm: 2, Index: 3})
+	require.Nil(t, f.engine.Find(f.key))
+	require.Empty(t, f.endTurn())
+	vote := f.syncDisk()[0]
+	require.EqualValues(t, raftpb.MsgVoteResp, vote.Type)
+	require.Equal(t, []any{false, uint64(3), uint64(3)}, []any{vote.Reject, vote.Term, vote.AppliedIndex})
+	return f
+}
+
+func TestClosedVoterVotesOnceInATerm(t *testing.T) {
+	f := newClosedVoterFixture(t)
+	stored := catalog.Open(f.engine.env, f.engine.links).FindState(f.key)
+	require.Equal(t, []uint64{3, 2}, []uint64{stored.Term, stored.Vote})
+	f.receiveMessage(raftpb.MsgVote, &wire.RaftMessage{From: 3, Term: 3, LogTerm: 2, Index: 3})
+	require.True(t, f.syncDisk()[0].Reject)
+}
+
+func TestClosedVoterTakesTheFirstEditOfTheTermWithoutALoad(t *testing.T) {
+	f := newClosedVoterFixture(t)
+	entries := []*wire.Entry{{Term: 3, Index: 4}, {Term: 3, Index: 5, Data: []byte("edit")}}
+	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{From: 2, Term: 3, LogTerm: 2, Index: 3, Commit: 3, Entries: entries})
+	require.Nil(t, f.engine.Find(f.key))
+	require.Empty(t, f.endTurn())
+	require.EqualValues(t, 5, f.syncDisk()[0].Index)
+	stored := catalog.Open(f.engine.env, f.engine.links).FindState(f.key)
+	require.Len(t, newTailCache(f.engine.env).takeEntries(stored), 2, "a restart finds the tail")
+
+	// The log no longer ends at the checkpoint.
+	f.receiveMessage(raftpb.MsgVote, &wire.RaftMessage{From: 2, Term: 4, LogTerm: 2, Index: 3})
+	require.True(t, f.syncDisk()[0].Reject)
+}
+
+func TestClosedVoterThatTheEmptyEntryLoadsIsEvictedAfterTheFirstEdit(t *testing.T) {
+	f := newClosedVoterFixture(t)
+	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{From: 2, Term: 3, LogTerm: 2, Index: 3, Commit: 3, Entries: []*wire.Entry{{Term: 3, Index: 4}}})
+	f.syncDisk()
+	require.NotNil(t, f.engine.Find(f.key))
+	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{
+		From: 2, Term: 3, LogTerm: 3, Index: 4, Commit: 4, Entries: []*wire.Entry{{Term: 3, Index: 5, Data: []byte("edit")}},
+	})
+	f.syncDisk()
+	require.Nil(t, f.engine.Find(f.key))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/prefetch"
 	"github.com/bivane/fabric/internal/host"
 )
 
@@ -49,7 +50,10 @@ func (o *newOwners) enqueueCheck(l *leadership, checkCount int) {
 }
 
 func (o *newOwners) closeUnused() {
-	for closeCount := 0; len(o.queue) > 0; {
+	for closeCount, prefetchedCount := 0, 0; len(o.queue) > 0; prefetchedCount-- {
+		if prefetchedCount == 0 {
+			prefetchedCount = o.prefetchNext()
+		}
 		next := o.queue[0]
 		l, now := next.leadership, next.leadership.replica.engine.getTime()
 		if next.dueAt > now || closeCount == maxEarlyClosesPerTurn {
@@ -68,6 +72,22 @@ func (o *newOwners) closeUnused() {
 		}
 	}
 	o.queue = nil
+}
+
+// prefetchNext returns the number of owners at the head of the queue that it has prefetched, which is at least 1.
+func (o *newOwners) prefetchNext() int {
+	var replicas [prefetch.MaxBatchSize]*Replica
+	var keys [prefetch.MaxBatchSize]string
+	batch := o.queue[:min(len(o.queue), len(replicas))]
+	for index, next := range batch {
+		replicas[index] = next.leadership.replica
+	}
+	prefetchReplicas(replicas[:len(batch)])
+	for index := range batch {
+		keys[index] = replicas[index].key
+	}
+	replicas[0].engine.catalog.PrefetchStates(keys[:len(batch)])
+	return len(batch)
 }
 
 // canCloseEarly requires a write, because a close without one stores no wire.ClosedTerm. Every member must have the

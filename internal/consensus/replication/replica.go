@@ -27,7 +27,7 @@ type Replica struct {
 	// These are set while the replica is in Engine.flushQueue and in retransmitter.monitored.
 	isFlushDue, isMonitored bool
 	isUnloaded              bool
-	// isNewFollower is set from a load without a tail by a message, until the first command arrives.
+	// isNewFollower is set from a load with an empty tail by a message, until the first command arrives.
 	isNewFollower bool
 	// isDamaged is set from a failed TryRead until the quarantine, in the same turn.
 	isDamaged bool

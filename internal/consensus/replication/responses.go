@@ -4,8 +4,12 @@ import (
 	"slices"
 
 	"github.com/bivane/fabric/internal/consensus/raft"
+	"github.com/bivane/fabric/internal/format/prefetch"
 	"github.com/bivane/fabric/internal/host"
 )
+
+// The delivery of prefetchDistance responses takes longer than a cache miss.
+const prefetchDistance = 2
 
 // responseQueue holds the votes and the answers to appends of all replicas until the writes that they
 // promise are durable (I2). The responses of one turn share one sync.
@@ -43,6 +47,9 @@ func (q *responseQueue) requestSync() {
 	q.disk.AfterSync(func() {
 		// A delivery may add responses, and so move the array.
 		for index := range count {
+			if next := index + prefetchDistance; next < count {
+				prefetch.Object(q.responses[next].replica)
+			}
 			q.responses[index].deliverResponse()
 		}
 		q.responses = slices.Delete(q.responses, 0, count)

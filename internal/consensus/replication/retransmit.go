@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/bivane/fabric/internal/format/prefetch"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/timeouts"
 )
@@ -37,7 +38,10 @@ func (t *retransmitter) monitorLeader(r *Replica) {
 func (t *retransmitter) checkLeaders() {
 	monitored := t.monitored
 	t.monitored = nil
-	for _, r := range monitored {
+	for index, r := range monitored {
+		if index%prefetch.MaxBatchSize == 0 {
+			prefetchReplicas(monitored[index:min(len(monitored), index+prefetch.MaxBatchSize)])
+		}
 		isWaiting := r.IsLeader() && checkMembers(r)
 		r.isMonitored = false
 		if isWaiting {

@@ -27,6 +27,13 @@ func newOutgoingMessage(messageType raftpb.MessageType, recipientID, term uint64
 	return message
 }
 
+// describeVoter completes an election message with what its sender has applied.
+func (m *outgoingMessage) describeVoter(configuration *wire.Configuration, appliedIndex uint64) {
+	// The recipient passes this position to raft.Core.LearnCommit.
+	m.CommitTerm, m.Commit = configuration.Term, configuration.Index
+	m.Urgent, m.AppliedIndex = true, appliedIndex
+}
+
 func convertMessage(source *raft.Message) *outgoingMessage {
 	message := newOutgoingMessage(source.Type, source.To, source.Term)
 	message.LogTerm, message.Index, message.Commit, message.RejectHint = source.LogTerm, source.Index, source.Commit, source.RejectHint
@@ -100,9 +107,7 @@ func (s *sender) transmitMessage(message *outgoingMessage) {
 	message.envelope.Key, message.GroupId, message.From = r.key, r.groupID, r.ID()
 	message.IsBackground = r.isBackground
 	if raft.IsElectionMessage(messageType) {
-		// The recipient passes this position to raft.Core.LearnCommit.
-		message.CommitTerm, message.Commit = r.Configuration().Term, r.Configuration().Index
-		message.Urgent, message.AppliedIndex = true, r.log.Applied().Index
+		message.describeVoter(r.Configuration(), r.log.Applied().Index)
 		message.LacksQuorum = messageType == raftpb.MsgPreVote && !r.HasReachableQuorum()
 	} else {
 		message.Urgent = s.isWaitingFor(recipient)

@@ -95,6 +95,12 @@ func (c *tailCache) addEntries(id uint64, entries []*wire.Entry) bool {
 	return true
 }
 
+// isKnownEmpty reports whether the cache has the tail of the replica with state, and that has no entry.
+func (c *tailCache) isKnownEmpty(state *wire.ReplicaState) bool {
+	entries, isCached := c.entries[state.StorageId]
+	return state.HasTail && isCached && len(entries) == 0
+}
+
 // takeEntries returns the tail for a load, and forgets it because the loaded replica will change it.
 func (c *tailCache) takeEntries(state *wire.ReplicaState) []*wire.Entry {
 	if !state.HasTail {

@@ -52,6 +52,8 @@ type Manager struct {
 	OnRevocations func(changed []*wire.ClusterEntry)
 	// OnHello, unless it is nil, receives the hello of each newly established connection, before its messages.
 	OnHello func(hello *wire.Hello)
+	// PrefetchRecipients, unless it is nil, receives up to prefetch.MaxBatchSize messages before their delivery. It changes nothing.
+	PrefetchRecipients func(messages []*wire.Message)
 
 	self *Peer
 	// peers and peersByName have the same peers, and never lose one.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/prefetch"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
@@ -209,9 +210,12 @@ func (c *connection) deliverFrame(frame *wire.Frame) {
 		c.path.hasNewSample = false
 		m.handler.HandleRTT(p, c.path.newSample)
 	}
-	for _, message := range frame.Messages {
+	for index, message := range frame.Messages {
 		if c.isClosed() {
 			return
+		}
+		if rest := frame.Messages[index:]; index%prefetch.MaxBatchSize == 0 && len(rest) >= prefetch.MinBatchSize && m.PrefetchRecipients != nil {
+			m.PrefetchRecipients(rest[:min(len(rest), prefetch.MaxBatchSize)])
 		}
 		c.receiveMessage(message)
 	}

@@ -64,6 +64,9 @@ func (l *localRequests) findOwner(key string, request *wire.Request) *replicatio
 	return replica
 }
 
+// ExpectRequest announces a Submit for key later in this turn. It only prefetches.
+func (r *Router) ExpectRequest(key string) { r.engine.ExpectRequest(key) }
+
 // isLastOwner reports whether the newest record that a route could follow names this node's replica as the owner.
 func (l *localRequests) isLastOwner(key string, request *wire.Request) bool {
 	state := l.router.engine.Catalog().FindState(key)

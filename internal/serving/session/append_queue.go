@@ -84,6 +84,7 @@ func (q *appendQueue) addAppend(edits *wire.Append, done func(*wire.Response)) {
 	} else {
 		// More appends may follow in this turn.
 		q.scheduleReview(0)
+		q.manager.router.ExpectRequest(q.key)
 	}
 }
 
