@@ -72,8 +72,8 @@ type Manager struct {
 	interestVersion uint64
 	presenceVersion uint64
 	sessionCount    int
-	// writerBudget counts the opens of writers.
-	writerBudget tokenBucket
+	// writerBacklogEndsAt is the time at which the recent opens of writers would end at writersPerSecond.
+	writerBacklogEndsAt time.Duration
 }
 
 // NewManager returns a manager without sessions.

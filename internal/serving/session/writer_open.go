@@ -18,7 +18,7 @@ const (
 	firstAppendTimeout = 5 * time.Millisecond
 	// subscriptionDelay exceeds the time in which a client answers an ack with Close.
 	subscriptionDelay = 250 * time.Millisecond
-	// A gateway subscribes writersPerSecond writers at once, after a burst of writerBurstCount.
+	// A gateway subscribes writers at once unless it gets over writersPerSecond, after a burst of writerBurstCount.
 	writersPerSecond, writerBurstCount = 200, 50
 )
 
@@ -44,7 +44,16 @@ type writerOpen struct {
 func (m *Manager) shouldConfirmByCommit(options *service.OpenOptions) bool {
 	isWriter := options.Editor && options.SkipHistory && !options.KeepsDeleted && options.SuspectedSite == ""
 	return isWriter && m.env.ClusterVersion.IsFinalized() &&
-		!m.writerBudget.tryTake(rateLimit{writersPerSecond, writerBurstCount}, m.env.Clock.Now(), 1)
+		m.countWriter()
+}
+
+// countWriter reports whether the writers exceed their rate. Those above it count too, so that none of a mass open reads.
+func (m *Manager) countWriter() (isAboveRate bool) {
+	const interval = time.Second / writersPerSecond
+	now := m.env.Clock.Now()
+	isAboveRate = m.writerBacklogEndsAt-now >= writerBurstCount*interval
+	m.writerBacklogEndsAt = min(max(m.writerBacklogEndsAt, now)+interval, now+2*writerBurstCount*interval)
+	return isAboveRate
 }
 
 func (s *session) awaitFirstAppend() {
