@@ -13,6 +13,8 @@ const (
 	feedMarkName = "feed"
 	// earlyDeletionDelay precedes each attempt.
 	earlyDeletionDelay = 5 * time.Second
+	// A new owner usually follows a fault. For up to maxPostponement, the scan yields to the requests that wait for maxScanLoad.
+	maxPostponement, maxScanLoad = time.Minute, time.Millisecond
 )
 
 // earlyDeletions gives a summary to each document that was deleted before cluster version 5. Unlike a live one, it has no owner that would.
@@ -21,24 +23,30 @@ type earlyDeletions struct {
 	replica *replication.Replica
 	shard   *directory.Shard
 	term    uint64
+	// startedAt is the start of the ownership.
+	startedAt time.Duration
 }
 
 func (s *Server) startEarlyDeletions(replica *replication.Replica) {
 	replica.TryRead(func() {
 		shard := replica.StateMachine().(*directory.Shard)
 		if !s.Env.ClusterVersion.IsFinalized() || shard.RecordCount() > 0 && shard.FindDeletionMark(feedMarkName) == nil {
-			(&earlyDeletions{s, replica, shard, replica.Term()}).scheduleStep("", earlyDeletionDelay)
+			(&earlyDeletions{s, replica, shard, replica.Term(), s.Env.Clock.Now()}).scheduleStep("", earlyDeletionDelay)
 		}
 	})
 }
 
 func (e *earlyDeletions) isCurrent() bool { return e.replica.IsOwner() && e.replica.Term() == e.term }
 
+func (e *earlyDeletions) shouldYield() bool {
+	return e.Env.Clock.Now() < e.startedAt+maxPostponement && e.Env.Admission.GetDelay(admission.Read) >= maxScanLoad
+}
+
 func (e *earlyDeletions) scheduleStep(afterKey string, delay time.Duration) {
 	e.Env.Clock.Schedule(delay, func() {
 		switch {
 		case !e.isCurrent():
-		case !e.Env.ClusterVersion.IsFinalized() || !e.replica.IsInService():
+		case !e.Env.ClusterVersion.IsFinalized() || !e.replica.IsInService() || e.shouldYield():
 			e.scheduleStep(afterKey, earlyDeletionDelay)
 		default:
 			cost := summaryCost * time.Duration(min(e.shard.RecordCount(), directory.DeletionScanCount)) / 10
