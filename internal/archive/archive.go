@@ -89,7 +89,7 @@ func New(d Dependencies, config Config) *Archive {
 	a.Uploader.minRewriteCount, a.Uploader.spoolRuns = config.MinRewriteCount, map[*replication.Replica]*spoolRun{}
 	a.Uploader.spool = startSpool(a.Uploader)
 	a.Reader = &Reader{env: d.Env, duties: d.Duties, registry: d.Registry, service: d.Service}
-	a.Server = &Server{env: d.Env, membership: d.Membership, buckets: a.buckets, statistics: &a.statistics}
+	a.Server = &Server{env: d.Env, membership: d.Membership, buckets: a.buckets, statistics: &a.statistics, spool: a.Uploader.spool}
 	stores := map[string]host.ObjectStore{"": config.Store}
 	maps.Copy(stores, config.ResidencyStores)
 	for _, residency := range listResidencies(stores) {

@@ -126,13 +126,13 @@ func (s *archiverSet) recordFailure(failed *archiver) {
 	}
 }
 
-// callArchiver passes done the response of target in a later event.
-func (s *archiverSet) callArchiver(target *archiver, call *wire.ArchiveCall, timeout time.Duration, done func(*wire.Response)) {
-	s.links.GetPeer(target.node).Call(&wire.Message{Body: &wire.Message_ArchiveCall{ArchiveCall: call}}, timeout, func(reply *wire.Message, err error) {
+// callNode passes done the response of target in a later event.
+func (s *archiverSet) callNode(target *wire.Node, call *wire.ArchiveCall, timeout time.Duration, done func(*wire.Response)) {
+	s.links.GetPeer(target).Call(&wire.Message{Body: &wire.Message_ArchiveCall{ArchiveCall: call}}, timeout, func(reply *wire.Message, err error) {
 		if response := reply.GetArchiveResult().GetResponse(); response != nil {
 			done(response)
 		} else {
-			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "archiver %q did not answer: %v", target.node.Name, err))
+			done(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "archiver %q did not answer: %v", target.Name, err))
 		}
 	})
 }
@@ -147,7 +147,7 @@ func (s *archiverSet) submitCall(call *wire.ArchiveCall, deadline time.Duration,
 	var attempt func()
 	attempt = func() {
 		target := s.chooseArchiver()
-		s.callArchiver(target, call, min(uploadTimeout, deadline-s.env.Clock.Now()), func(response *wire.Response) {
+		s.callNode(target.node, call, min(uploadTimeout, deadline-s.env.Clock.Now()), func(response *wire.Response) {
 			if response.Error.IsRetryable() && !isRefusedBackfill(call, response) {
 				s.recordFailure(target)
 				if remainingCount--; remainingCount > 0 && len(s.archivers) > 0 && s.env.Clock.Now() < deadline {

@@ -35,15 +35,15 @@ type deletionUpload struct {
 	isHolding, isOutageCurrent bool
 }
 
-// spoolRun is what the attempts of a deletion have written to the spool.
+// spoolRun is what the attempts of a deletion have written to the spools.
 type spoolRun struct {
-	// mark covers the changes that the spool has synced, or is nil.
+	// mark covers the changes that the spools have synced, or is nil.
 	mark      *wire.DutyMark
 	isRunning bool
 }
 
 // PrepareDeletion calls done with nil once the archive has every change of split, so that an operator can undo a mistake. done must propose
-// the deletion in the same event. In an outage of the archive it waits only until the node's spool has those changes.
+// the deletion in the same event. In an outage of the archive it waits only until the spools of the document's nodes have those changes.
 // elapsed is the request's age. If the upload outlasts the request, done gets a retryable error, and the upload continues.
 func (u *Uploader) PrepareDeletion(replica *replication.Replica, split *document.Split, elapsed time.Duration, done func(*wire.Error)) {
 	d := &deletionUpload{Uploader: u, replica: replica, split: split, term: replica.Term(), done: done}
@@ -72,7 +72,7 @@ func (u *Uploader) CheckChange(replica *replication.Replica) *wire.Error {
 
 func (d *deletionUpload) canProceed() bool {
 	mark := d.duties.FindMark(d.replica, wire.Duty_DUTY_ARCHIVE)
-	if mark == nil || d.split.IsRestoring() || d.isInOutage() && !d.canSpool() {
+	if mark == nil || d.split.IsRestoring() || d.isInOutage() && !d.env.ClusterVersion.IsAtLeast(version.Cluster6) {
 		return true
 	}
 	run := d.spoolRuns[d.replica]
@@ -83,12 +83,7 @@ func (d *deletionUpload) isInOutage() bool {
 	return d.isOutageCurrent && d.getArchivers(d.replica).isBlocked()
 }
 
-// canSpool is false on a low disk, where a deletion must free space. The tombstone then tells a restore of the gap.
-func (d *deletionUpload) canSpool() bool {
-	return d.env.ClusterVersion.IsAtLeast(version.Cluster6) && !d.duties.IsDiskLow()
-}
-
-// spoolChanges continues after what the spool has from earlier attempts, so that a repeated deletion makes progress.
+// spoolChanges continues after what the spools have from earlier attempts, so that a repeated deletion makes progress.
 func (d *deletionUpload) spoolChanges() {
 	if !d.deadline.IsPending() {
 		return

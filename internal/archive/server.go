@@ -26,6 +26,7 @@ type Server struct {
 	buckets                map[string]*bucket
 	statistics             *Statistics
 	writeSlots, querySlots admission.Slots
+	spool                  *spool
 }
 
 // HandleCall answers an ArchiveCall.
@@ -43,11 +44,14 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 	}
 	target := s.buckets[call.Residency]
 	switch {
-	case target == nil || target.verifiedID == 0 || target.verifiedID != call.ArchiveId:
-		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has not found the archive in a bucket of its own", s.env.Self.Name))
-		return
 	case call.Name != nil && (call.Object == nil || !object.IsValidKind(call.Name)), call.Query != nil && (call.Query.Read == nil || call.Query.Head == nil):
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the call to the archiver is incomplete"))
+		return
+	case call.IsSpooled:
+		s.spool.addObject(call, reply)
+		return
+	case target == nil || target.verifiedID == 0 || target.verifiedID != call.ArchiveId:
+		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q has not found the archive in a bucket of its own", s.env.Self.Name))
 		return
 	case !slots.CanTake(tenant, maxCount) || !s.admitCall(class, sizeBytes):
 		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_OVERLOADED, "archiver %q is overloaded, with %d such calls in progress", s.env.Self.Name, slots.GetCount()))

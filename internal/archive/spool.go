@@ -7,19 +7,22 @@ import (
 	"time"
 
 	"github.com/bivane/fabric/internal/format/disk"
+	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 )
 
 const (
 	spoolRetryDelay = 2 * time.Second
+	// spoolCopyCount failure domains have each object, as they have an acknowledged edit.
+	spoolCopyCount = 2
 	// maxSpoolAge bounds how long an archive that never returns keeps deleted content on the node.
 	maxSpoolAge = DefaultDeletedRetention
 	// A batch ends with the object that reaches either limit.
 	maxSpoolBatchCount, maxSpoolBatchBytes = 32, 4 << 20
 )
 
-// spool keeps the last objects of the documents that this node has deleted during an outage of their archive, and uploads them afterwards.
+// spool keeps the last objects of the documents that were deleted during an outage of their archive, and uploads them afterwards.
 // They have only committed entries, so they are harmless if the deletion fails.
 type spool struct {
 	*Uploader
@@ -50,12 +53,48 @@ func parseSpoolKey(key []byte) (residency string, spooledAt time.Time) {
 	return string(label), time.UnixMilli(int64(binary.BigEndian.Uint64(suffix)))
 }
 
-// addObject calls done once call is durable.
-func (s *spool) addObject(call *wire.ArchiveCall, done func()) {
-	key := makeSpoolKey(call.Residency, uint64(s.env.Clock.AgreedTime().UnixMilli()))
-	s.env.Disk.Set(binary.BigEndian.AppendUint64(key, s.env.NewID()), disk.Encode(call))
-	s.env.Disk.AfterSync(done)
-	s.timer.RunWithin(spoolRetryDelay)
+// storeCopies has spoolCopyCount available voters of record store call, or as many as can. If all have a low disk, the deletion must
+// still free its space, so done gets true without a copy. The tombstone then tells a restore of the gap.
+func (s *spool) storeCopies(call *wire.ArchiveCall, record *wire.Record, done func(isFinished bool)) {
+	call.IsSpooled = true
+	archivers, copyCount, hasFailed := s.registry.getSet(call.Residency), 0, false
+	var storeNext func(voters []*wire.Member)
+	storeNext = func(voters []*wire.Member) {
+		if copyCount == spoolCopyCount || len(voters) == 0 {
+			done(copyCount > 0 || !hasFailed)
+			return
+		}
+		if archivers.links.GetPeer(voters[0].Node).IsSuspected() {
+			storeNext(voters[1:])
+			return
+		}
+		archivers.callNode(voters[0].Node, call, uploadTimeout, func(response *wire.Response) {
+			if response.Error == nil {
+				copyCount++
+			} else if !response.Error.IsDiskFull {
+				hasFailed = true
+			}
+			storeNext(voters[1:])
+		})
+	}
+	storeNext(location.RankMembers(record))
+}
+
+// addObject answers a call of storeCopies, once the object is durable.
+func (s *spool) addObject(call *wire.ArchiveCall, reply func(*wire.Response)) {
+	switch {
+	case call.Name == nil || call.Query != nil || !s.env.SatisfiesResidency(call.Residency):
+		reply(wire.NewFailure(wire.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the call has no object, or node %q lacks its residency", s.env.Self.Name))
+	case s.duties.IsDiskLow():
+		refusal := wire.NewFailure(wire.ErrorCode_ERROR_CODE_UNAVAILABLE, "the disk of node %q is low", s.env.Self.Name)
+		refusal.Error.IsDiskFull = true
+		reply(refusal)
+	default:
+		key := makeSpoolKey(call.Residency, uint64(s.env.Clock.AgreedTime().UnixMilli()))
+		s.env.Disk.Set(binary.BigEndian.AppendUint64(key, s.env.NewID()), disk.Encode(call))
+		s.env.Disk.AfterSync(func() { reply(&wire.Response{}) })
+		s.timer.RunWithin(spoolRetryDelay)
+	}
 }
 
 func (s *spool) startPass() {
@@ -119,7 +158,7 @@ func (s *spool) readBatch(start, end []byte) (batch []spooledObject) {
 func (s *spool) uploadBatch(batch []spooledObject, archivers *archiverSet, end []byte) {
 	next := append(slices.Clone(batch[len(batch)-1].key), 0)
 	host.RunForEach(batch, func(spooled spooledObject, finish func()) {
-		spooled.call.ArchiveId = archivers.getArchiveID()
+		spooled.call.ArchiveId, spooled.call.IsSpooled = archivers.getArchiveID(), false
 		archivers.uploadObject(spooled.call, func(isStored bool) {
 			if isStored {
 				s.env.Disk.EraseRange(spooled.key, append(slices.Clone(spooled.key), 0))

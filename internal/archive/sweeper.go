@@ -60,7 +60,7 @@ func (s *sweeper) startPassUnlessPreceded(candidates []*archiver) {
 	case candidates[0].node.Name == s.Env.Self.Name:
 		s.checkClock()
 	default:
-		s.archivers.callArchiver(candidates[0], s.archivers.newCall(""), uploadTimeout, func(response *wire.Response) {
+		s.archivers.callNode(candidates[0].node, s.archivers.newCall(""), uploadTimeout, func(response *wire.Response) {
 			if response.Error == nil {
 				s.schedulePass(s.interval)
 			} else {

@@ -132,7 +132,7 @@ type upload struct {
 	archivers       *archiverSet
 	archiveID, term uint64
 	done            func(*wire.DutyMark)
-	// isSpooled sends the objects to the node's spool instead of an archiver.
+	// isSpooled sends the objects to the spools of the document's nodes instead of an archiver.
 	isSpooled bool
 
 	historyID uint64
@@ -166,19 +166,20 @@ func (p *upload) finish(mark *wire.DutyMark) {
 }
 
 func (p *upload) sendObject(call *wire.ArchiveCall, next func()) {
-	if p.isSpooled {
-		p.uploader.spool.addObject(call, next)
-		return
-	}
-	// A large document would never finish if any of its objects could be refused.
-	call.ArchiveId, call.IsBackfill, p.IsBackfill = p.archiveID, p.IsBackfill, false
-	p.archivers.uploadObject(call, func(isStored bool) {
+	handleResult := func(isStored bool) {
 		if isStored {
 			next()
 		} else {
 			p.finish(nil)
 		}
-	})
+	}
+	if p.isSpooled {
+		p.uploader.spool.storeCopies(call, p.Replica.Record(), handleResult)
+		return
+	}
+	// A large document would never finish if any of its objects could be refused.
+	call.ArchiveId, call.IsBackfill, p.IsBackfill = p.archiveID, p.IsBackfill, false
+	p.archivers.uploadObject(call, handleResult)
 }
 
 func (p *upload) start() {

@@ -15,21 +15,22 @@ A follower's slow clock dated a deletion before the last edits. A deletion never
 
 ## A deletion during an outage
 
-The first fix did not wait in an outage, and the replicas were erased with their unarchived edits. The owner now runs the ordinary upload into a spool on its own disk, syncs that, and then deletes.
+The first fix did not wait in an outage, and the replicas were erased with their unarchived edits. The owner now runs the ordinary upload into a spool on the disks of two voters, and deletes once they have synced. With real nodes, 40 documents were deleted in an outage, and all nodes were killed and restarted. An undo then restored all 40, and none with 0.4.0.
 
 | option | result |
 |---|---|
 | Refuse the deletion until the archive returns | Loses nothing, but a broken bucket would make every edited document undeletable, also on a full disk |
 | Each replica keeps its log, and uploads it later | Three copies. A follower may lack the last commits, and a base needs a loaded document, so this needs a second upload path. Not built |
-| A spool at the owner (chosen) | One copy, and no new message |
+| A spool at the owner | Built first. It was lost with that node |
+| A spool at two voters (chosen) | Both upload it, and the archiver stores it once |
 
-**Cost.** Such a deletion takes one more sync, and refuses edits meanwhile. Its unarchived bytes stay on one disk until the archive returns, for at most 7 days. The table needs cluster version 6.
+**Cost.** Such a deletion takes two more syncs and a round trip for each object, and refuses edits meanwhile. Its unarchived bytes stay on two disks until the archive returns, for at most 7 days. The table needs cluster version 6.
 
-**Tests.** `TestDeletionDuringAnOutageOfTheArchiveCanBeUndone` and the two after it.
+**Tests.** `TestDeletionDuringAnOutageOutlastsTheLossOfTheOwner` and the three after it.
 
 ## Still open
 
-- The spool is lost with its node's disk. A node with a low disk writes none, and erases it after five minutes of an outage, because a deletion must free space.
+- No repair or drain moves a spool. A node with a low disk writes none, and erases it after five minutes of an outage, because a deletion must free space.
 - A snapshot frees unarchived edits if the owner's disk is low after five minutes of an outage, or while the cluster has no archiver. The alternative is a full disk.
 
 In each case a restore fails and names the time. `internal/node/fabric/archive_known_test.go` has the tests.

@@ -17,6 +17,7 @@ Only gateways check tokens, and an append does not carry the `iat` of its token.
 
 An append of a session or an HTTP request, and a snapshot, move or deletion, now carries the `iat` of its token, and the owner checks it against its own revocations. The refusal is retryable, because an earlier attempt may be stored.
 The gateway ends the session when it learns of the revocation, and a client with a new token sends the edit again, so a change of role loses nothing.
+With real nodes, an HTTP append that had waited at a paused node was stored in 5 of 6 trials with 0.4.0, and in none afterwards.
 
 ## Cost
 

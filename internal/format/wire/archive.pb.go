@@ -447,6 +447,8 @@ type ArchiveCall struct {
 	// These select the bucket.
 	Residency string `protobuf:"bytes,5,opt,name=residency,proto3" json:"residency,omitempty"`
 	ArchiveId uint64 `protobuf:"fixed64,6,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	// The receiver has a replica of the document, and keeps the object on its own disk until the archive is available. Cluster version 6.
+	IsSpooled bool `protobuf:"varint,600,opt,name=is_spooled,json=isSpooled,proto3" json:"is_spooled,omitempty"`
 	// The archiver refuses such an upload first.
 	IsBackfill bool `protobuf:"varint,7,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
 	// Request.tenant, for a query.
@@ -525,6 +527,13 @@ func (x *ArchiveCall) GetArchiveId() uint64 {
 		return x.ArchiveId
 	}
 	return 0
+}
+
+func (x *ArchiveCall) GetIsSpooled() bool {
+	if x != nil {
+		return x.IsSpooled
+	}
+	return false
 }
 
 func (x *ArchiveCall) GetIsBackfill() bool {
@@ -694,7 +703,7 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x126\n" +
 	"\tancestors\x18\a \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\x12\x1d\n" +
 	"\n" +
-	"owner_term\x18\b \x01(\x04R\townerTerm\"\xbf\x02\n" +
+	"owner_term\x18\b \x01(\x04R\townerTerm\"\xdf\x02\n" +
 	"\vArchiveCall\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +
@@ -703,7 +712,9 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"\x05query\x18\x04 \x01(\v2\x1c.bivane.wire.v1.HistoryQueryR\x05query\x12\x1c\n" +
 	"\tresidency\x18\x05 \x01(\tR\tresidency\x12\x1d\n" +
 	"\n" +
-	"archive_id\x18\x06 \x01(\x06R\tarchiveId\x12\x1f\n" +
+	"archive_id\x18\x06 \x01(\x06R\tarchiveId\x12\x1e\n" +
+	"\n" +
+	"is_spooled\x18\xd8\x04 \x01(\bR\tisSpooled\x12\x1f\n" +
 	"\vis_backfill\x18\a \x01(\bR\n" +
 	"isBackfill\x12\x16\n" +
 	"\x06tenant\x18\b \x01(\aR\x06tenant\"\x88\x01\n" +

@@ -150,6 +150,7 @@ func (m *ArchiveCall) CloneVT() *ArchiveCall {
 	r.Query = m.Query.CloneVT()
 	r.Residency = m.Residency
 	r.ArchiveId = m.ArchiveId
+	r.IsSpooled = m.IsSpooled
 	r.IsBackfill = m.IsBackfill
 	r.Tenant = m.Tenant
 	if len(m.unknownFields) > 0 {
@@ -538,6 +539,18 @@ func (m *ArchiveCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSpooled {
+		i--
+		if m.IsSpooled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Tenant != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Tenant))
@@ -878,6 +891,9 @@ func (m *ArchiveCall) SizeVT() (n int) {
 	}
 	if m.Tenant != 0 {
 		n += 5
+	}
+	if m.IsSpooled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1977,6 +1993,26 @@ func (m *ArchiveCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tenant = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpooled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpooled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -132,10 +132,10 @@ func (c *cluster) deleteInOutage() int64 {
 	return beforeMs
 }
 
-func TestTombstoneNamesTheLastChangeAfterTheLossOfTheOwner(t *testing.T) {
+func TestTombstoneNamesTheLastChangeAfterTheLossOfEverySpool(t *testing.T) {
 	c := newSlowlyArchivingCluster(t)
 	beforeMs := c.deleteInOutage()
-	for _, node := range c.getSiteNodes(0) {
+	for _, node := range c.listSpoolHolders() {
 		node.Crash()
 	}
 	c.Objects.Faults.Lost = 0
@@ -252,23 +252,42 @@ func TestRestoredDeletionKeepsItsResidency(t *testing.T) {
 	require.Equal(t, insideLabel, next.listHomeShard()[0].Record.Configuration.Residency)
 }
 
-// countSpooledObjects counts those on all disks.
-func (c *cluster) countSpooledObjects() (objectCount int) {
+func (c *cluster) listSpoolHolders() (holders []*world.Node) {
 	start, end := disk.TableSpooledObject.Bounds()
 	for _, node := range c.Nodes() {
 		node.Disk.Written().Scan(start, end, func(_, _ []byte) bool {
-			objectCount++
-			return true
+			holders = append(holders, node)
+			return false
 		})
 	}
-	return objectCount
+	return holders
+}
+
+func (c *cluster) setDisksLow(isLow bool) {
+	for _, node := range c.Nodes() {
+		node.Do(func() { getFabric(node).SetDiskLow(isLow) })
+	}
+}
+
+func TestDeletionDuringAnOutageOutlastsTheLossOfTheOwner(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	beforeMs := c.deleteInOutage()
+	require.Len(t, c.listSpoolHolders(), 2)
+	for _, node := range c.getSiteNodes(0) {
+		node.Crash()
+	}
+	c.Objects.Faults.Lost = 0
+	c.RunFor(30 * time.Second)
+	next := startCluster(t)
+	require.Empty(t, next.restoreArchive(c.Objects, beforeMs, ""))
+	require.Equal(t, []string{"a", "b"}, next.readEdits(0, 0))
 }
 
 func TestDeletionDuringAnOutageOfTheArchiveCanBeUndone(t *testing.T) {
 	c := newSlowlyArchivingCluster(t)
 	beforeMs := c.deleteInOutage()
 	require.Empty(t, c.listHolders())
-	for _, node := range c.getSiteNodes(0) {
+	for _, node := range c.listSpoolHolders() {
 		node.CutPower()
 		node.Start()
 	}
@@ -276,7 +295,7 @@ func TestDeletionDuringAnOutageOfTheArchiveCanBeUndone(t *testing.T) {
 	c.Objects.Faults.Lost = 0
 	c.RunFor(30 * time.Second)
 	c.requireRestored(beforeMs, "a", "b")
-	require.Zero(t, c.countSpooledObjects())
+	require.Empty(t, c.listSpoolHolders())
 }
 
 func TestBusyCopyThatIsDeletedDuringAnOutageKeepsEveryAcknowledgedEdit(t *testing.T) {
@@ -307,11 +326,9 @@ func TestBusyCopyThatIsDeletedDuringAnOutageKeepsEveryAcknowledgedEdit(t *testin
 func TestLowDiskFreesTheSpoolDuringALongOutage(t *testing.T) {
 	c := newSlowlyArchivingCluster(t)
 	c.deleteInOutage()
-	for _, node := range c.getSiteNodes(0) {
-		node.Do(func() { getFabric(node).SetDiskLow(true) })
-	}
+	c.setDisksLow(true)
 	c.RunFor(time.Minute)
-	require.NotZero(t, c.countSpooledObjects())
+	require.NotEmpty(t, c.listSpoolHolders())
 	c.RunFor(longOutage)
-	require.Zero(t, c.countSpooledObjects())
+	require.Empty(t, c.listSpoolHolders())
 }

@@ -25,19 +25,15 @@ func (c *cluster) checkRestorable(timeMs int64) error {
 	return nil
 }
 
-func TestDeletionDuringAnOutageOutlastsTheLossOfTheOwner(t *testing.T) {
+func TestDeletionOnLowDisksDuringALongOutageCanBeUndone(t *testing.T) {
 	c := newSlowlyArchivingCluster(t)
 	beforeMs := c.deleteInOutage()
-	for _, node := range c.getSiteNodes(0) {
-		node.Crash()
-	}
+	c.setDisksLow(true)
+	c.RunFor(longOutage)
+	c.setDisksLow(false)
 	c.Objects.Faults.Lost = 0
-	c.RunFor(30 * time.Second)
-	var err error
-	if failures := startCluster(t).restoreArchive(c.Objects, beforeMs, ""); len(failures) > 0 {
-		err = errors.New(failures[0])
-	}
-	knownbug.ExpectFailure(t, err)
+	c.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
 }
 
 func TestRestoreFailsAtTheTimeOfADiscardedEditThatWasNeverUploaded(t *testing.T) {

@@ -457,10 +457,10 @@ func TestRestoreReportsChangesThatADeletionErasedBeforeTheirUpload(t *testing.T)
 	c.RunFor(time.Minute)
 	c.Objects.Faults.Lost = 1
 	c.appendEdits(0, 2, "b")
-	beforeMs, owner := c.getWallTimeMs(), c.findLastOwner()
-	owner.Do(func() { getFabric(owner).SetDiskLow(true) }) // It then spools nothing.
+	beforeMs := c.getWallTimeMs()
+	c.setDisksLow(true) // No node then spools anything.
 	require.Nil(t, c.submitRequest(0, &wire.Request{Operation: &wire.Request_Delete{Delete: &wire.Delete{}}}).Error)
-	owner.Do(func() { getFabric(owner).SetDiskLow(false) })
+	c.setDisksLow(false)
 	c.RunFor(time.Minute)
 	c.Objects.Faults.Lost = 0
 	c.RunFor(time.Minute)
