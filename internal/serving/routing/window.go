@@ -26,8 +26,12 @@ const (
 	maxWindowAge = timeouts.RequestDeadline - 2*admission.MaxDelay
 	// initialWindow is small, because all senders of a flood start together.
 	initialWindow = 16
-	// windowGrowth is the fraction by which a full window grows in each round trip.
-	windowGrowth = 0.25
+	// burstCredit is added for each marked success of a request that preceded the window, which thus starts at a quarter of what the
+	// peer could serve. From initialWindow alone, it takes seconds to reach the share of a busy or distant peer.
+	burstCredit = 0.25
+	// windowGrowth is the fraction by which a full window grows in each round trip. It doubles instead from slowStartDelay after
+	// its last reduction, because the peer's backlog has then ended.
+	windowGrowth, slowStartDelay = 0.25, admission.MaxDelay
 	// windowLifetime is how long a window outlasts its last marked response, so that the next burst waits too.
 	windowLifetime = 30 * time.Second
 )
@@ -81,9 +85,17 @@ func (w *Windows) Find(peer *link.Peer, key string, request *wire.Request) *Wind
 // RecordResponse takes the response of peer, which may be nil, to a request that was sent at sentAt with a slot of window.
 func (w *Windows) RecordResponse(peer *link.Peer, request *wire.Request, window *Window, sentAt time.Duration, response *wire.Response) {
 	if response.GetIsThrottled() {
-		w.reduceWindow(getWindowKey(peer, request), sentAt)
+		reduced := w.reduceWindow(getWindowKey(peer, request), sentAt)
+		if window == nil && response.Error == nil {
+			reduced.limit += burstCredit
+			reduced.startTimer.RunWithin(0)
+		}
 	} else if window != nil && response != nil && len(window.waiting) > 0 {
-		window.limit += windowGrowth
+		if w.clock.Now() < window.reducedAt+slowStartDelay {
+			window.limit += windowGrowth
+		} else {
+			window.limit++
+		}
 	}
 }
 
