@@ -185,11 +185,16 @@ func (t *timeline) checkRevival(timeMs int64, last, next *object.Command) error 
 		}
 		nextTerm = t.contents[segment].OwnerTerm
 	}
-	if nextTerm != 0 && nextTerm < last.Entry.Term+location.RevivalTermGap {
+	if isBeforeAnyRevival(last, nextTerm) {
 		return nil
 	}
 	return fmt.Errorf("the archive has no object from before its revival, and cannot tell whether a revival has discarded changes after seq %d: "+
 		"pass %s for the state that survived", last.GetLastSeq(), formatTime(survivorTimeMs))
+}
+
+// isBeforeAnyRevival reports whether no revival lies between command and laterTerm, which is 0 if it is unknown.
+func isBeforeAnyRevival(command *object.Command, laterTerm uint64) bool {
+	return laterTerm != 0 && laterTerm < command.Entry.Term+location.RevivalTermGap
 }
 
 // followsHistory is hasStarted for a timeMs after the last change of previous. last and next are the results of findChanges.
@@ -202,10 +207,12 @@ func (t *timeline) followsHistory(previous *timeline, timeMs int64, last, next *
 		return true, err
 	}
 	isProven := t.isComplete(t.chain.findRun(last.Entry.Index)) || next != nil && t.chain.resolveRange(last.Entry.Index, next.Entry.Index) != nil
+	// final may be a snapshot that the survivor has had, and has discarded for a later one.
+	hasSurvived := next != nil && isBeforeAnyRevival(last, next.Entry.Term)
 	switch order := cmp.Or(cmp.Compare(last.GetTime(), final.GetTime()), cmp.Compare(last.Entry.Index, final.Entry.Index)); {
 	case order > 0 || !isProven:
 		return true, nil
-	case order == 0:
+	case order == 0 || hasSurvived:
 		return false, nil // Both have the same state, and previous has its base.
 	default:
 		return false, fmt.Errorf("a revival has discarded its changes after seq %d, and the archive cannot tell whether that preceded this time: "+

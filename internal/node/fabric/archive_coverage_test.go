@@ -395,3 +395,29 @@ func TestExpiryKeepsTheBaseThatARevivedHistoryNeeds(t *testing.T) {
 	c.RunFor(58 * time.Second)
 	c.requireRestored(beforeMs, "S3", "b")
 }
+
+func TestSnapshotThatTheSurvivorHasReplacedIsNoDiscardedChange(t *testing.T) {
+	c, snapshot := newSlowlyArchivingCluster(t), strings.Repeat("S", 200_000)
+	for seq := uint64(1); seq <= 3; seq++ {
+		c.appendEdits(0, seq, "a")
+	}
+	c.writeSnapshot(1, snapshot)
+	c.flushArchive()
+	beforeMs := c.markTime()
+	c.RunFor(time.Minute)
+	c.appendEdits(0, 4, "a")
+	c.writeSnapshot(2, "AA")
+	c.RunFor(time.Second)
+	holders := c.listHolders()
+	survivor := holders[(slices.Index(holders, c.findLastOwner())+1)%len(holders)]
+	lost := slices.DeleteFunc(holders, func(node *world.Node) bool { return node == survivor })
+	for _, node := range lost {
+		node.Crash()
+	}
+	c.reviveDocument(lost)
+	flush := &wire.Request{Operation: &wire.Request_HistoryRead{HistoryRead: &wire.HistoryRead{ListsVersions: true}}}
+	require.Nil(t, c.Submit(survivor, documentID, flush).Error)
+	next := startCluster(t)
+	require.Empty(t, next.restoreArchive(c.Objects, beforeMs, ""))
+	require.True(t, slices.Equal([]string{snapshot, "a", "a"}, next.readEdits(0, 0)))
+}
