@@ -34,6 +34,21 @@ func TestResumedSessionRequiresTheLabelOfItsCheckpoint(t *testing.T) {
 	})
 }
 
+func TestCheckpointHasTheLabelThatItsSessionHasLearned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dials := startScriptedClient(t)
+		session, err := c.Open("notes", client.SessionOptions{})
+		require.NoError(t, err)
+		conn := <-dials
+		sendFrame(conn, newHello("paris"))
+		require.NotNil(t, (<-conn.received).GetPing())
+		opened := &protocol.Opened{HistoryId: 1, Residency: new("europe")}
+		sendFrame(conn, &protocol.ServerMessage{Id: (<-conn.received).Id, Body: &protocol.ServerMessage_Opened{Opened: opened}})
+		synctest.Wait()
+		require.Equal(t, "europe", session.Checkpoint().Residency)
+	})
+}
+
 func TestAttemptsOfCreateShareACreationID(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, dials := startScriptedClient(t)

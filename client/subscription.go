@@ -46,6 +46,9 @@ func (s *Session) handleOpened(message *protocol.Opened) {
 		return
 	}
 	s.knownSeq = max(s.knownSeq, message.Seq)
+	if message.Residency != nil && !s.options.ReadOnly {
+		s.options.Residency = *message.Residency
+	}
 	if s.options.SkipHistory {
 		s.options.SkipHistory, s.options.After = false, message.Seq
 	}

@@ -1558,7 +1558,9 @@ type Opened struct {
 	// See Page.history_id. It is constant in a session.
 	HistoryId uint64 `protobuf:"varint,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// The "sub" of the session's token.
-	Subject       string `protobuf:"bytes,6,opt,name=subject,proto3" json:"subject,omitempty"`
+	Subject string `protobuf:"bytes,6,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The document's label, if it has one. An editor passes it to its later Opens, which may create the document again after a restore.
+	Residency     *string `protobuf:"bytes,7,opt,name=residency,proto3,oneof" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1631,6 +1633,13 @@ func (x *Opened) GetHistoryId() uint64 {
 func (x *Opened) GetSubject() string {
 	if x != nil {
 		return x.Subject
+	}
+	return ""
+}
+
+func (x *Opened) GetResidency() string {
+	if x != nil && x.Residency != nil {
+		return *x.Residency
 	}
 	return ""
 }
@@ -4735,7 +4744,7 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\f_provisionalB\f\n" +
 	"\n" +
 	"_residencyB\x14\n" +
-	"\x12_accepts_fragments\"\xae\x01\n" +
+	"\x12_accepts_fragments\"\xdf\x01\n" +
 	"\x06Opened\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4743,7 +4752,10 @@ const file_bivane_client_v1_client_proto_rawDesc = "" +
 	"\x05route\x18\x04 \x01(\v2\x17.bivane.client.v1.RouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x05 \x01(\x04R\thistoryId\x12\x18\n" +
-	"\asubject\x18\x06 \x01(\tR\asubject\"t\n" +
+	"\asubject\x18\x06 \x01(\tR\asubject\x12!\n" +
+	"\tresidency\x18\a \x01(\tH\x00R\tresidency\x88\x01\x01B\f\n" +
+	"\n" +
+	"_residency\"t\n" +
 	"\x05Route\x12#\n" +
 	"\rforward_count\x18\x01 \x01(\rR\fforwardCount\x12\x1f\n" +
 	"\vlookup_hops\x18\x02 \x01(\rR\n" +
@@ -5167,6 +5179,7 @@ func file_bivane_client_v1_client_proto_init() {
 	file_bivane_client_v1_client_proto_msgTypes[5].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[11].OneofWrappers = []any{}
+	file_bivane_client_v1_client_proto_msgTypes[12].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[14].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[18].OneofWrappers = []any{}
 	file_bivane_client_v1_client_proto_msgTypes[28].OneofWrappers = []any{

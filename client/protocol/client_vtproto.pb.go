@@ -666,6 +666,10 @@ func (m *Opened) CloneVT() *Opened {
 	r.Route = m.Route.CloneVT()
 	r.HistoryId = m.HistoryId
 	r.Subject = m.Subject
+	if rhs := m.Residency; rhs != nil {
+		tmpVal := *rhs
+		r.Residency = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3217,6 +3221,13 @@ func (m *Opened) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Residency != nil {
+		i -= len(*m.Residency)
+		copy(dAtA[i:], *m.Residency)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Residency)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.Subject) > 0 {
 		i -= len(m.Subject)
@@ -6561,6 +6572,10 @@ func (m *Opened) SizeVT() (n int) {
 	}
 	l = len(m.Subject)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Residency != nil {
+		l = len(*m.Residency)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -10983,6 +10998,39 @@ func (m *Opened) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Subject = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residency", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.Residency = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

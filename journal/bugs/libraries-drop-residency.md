@@ -9,6 +9,7 @@
 **Fix.** A session resolves its label before its first Open. A provider takes stored edits only if it requires their label, and otherwise they go in a session of their own, which the owner checks.
 A subdocument's settings name its root, so whoever creates it, even the background sender, asks for the root's label. An existing subdocument keeps what it has.
 New queues have keys outside the ranges of 0.3.0 and 0.4.0. `Checkpoint` has `Residency`.
+`Opened` names the document's label, which a session without the option then requires too. It had otherwise created the document without one if a restored backup lacked it.
 
 A protocol field for an inherited label was rejected, because nodes of 0.4.0 would ignore it silently.
 
@@ -16,7 +17,6 @@ A protocol field for an inherited label was rejected, because nodes of 0.4.0 wou
 Tabs of earlier releases no longer send, or erase, the edits of newer tabs, so their own edits can overtake those.
 
 **Not covered.** Queues and checkpoints that 0.4.0 wrote lack the root and the label, and a tab of 0.3.0 can claim those queues.
-A session without the option does not learn its document's label, so it creates the document without one if a restored backup lacks it. A fix needs the label in `Opened`, and was not attempted.
-Tests in `residency.test.ts` and `restore.test.ts` that are expected to fail show a subdocument's queue and that restore.
+A y-websocket or Hocuspocus client learns no label, so it needs the parameter or the token's claim if a restored backup lacks its document. A test in `residency.test.ts` that is expected to fail shows a subdocument's queue.
 
-**Test.** `sdk/typescript/test/residency.test.ts`, `released-stores.test.ts`, and `TestResumedSessionRequiresTheLabelOfItsCheckpoint`.
+**Test.** `sdk/typescript/test/residency.test.ts`, `released-stores.test.ts`, `restore.test.ts`, `TestCheckpointHasTheLabelThatItsSessionHasLearned` and `TestResumedSessionRequiresTheLabelOfItsCheckpoint`.

@@ -32,6 +32,9 @@ func (s *session) HandleOpened(head *wire.Page, route service.RouteStatistics) {
 		Seq: head.Seq, Epoch: head.Epoch, Owner: head.Owner, HistoryId: head.HistoryId, Subject: s.subject,
 		Route: convert.Route(route.ForwardCount, route.LookupHops, route.RedirectCount),
 	}
+	if head.Residency != "" {
+		opened.Residency = new(head.Residency)
+	}
 	s.connection.sendMessage(&protocol.ServerMessage{Id: s.id, Body: &protocol.ServerMessage_Opened{Opened: opened}})
 }
 

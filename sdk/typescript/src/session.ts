@@ -285,13 +285,18 @@ export class Session extends StateEmitter<SessionEvents> {
     if (isNewLabel && (this.residency || this.isResidencyFinal)) return undefined;
     const saved = source?.adoptEdits(restored, metadata);
     if (isNewLabel && saved) {
-      this.residency = label;
-      this.persistence!.recordResidency(label);
-      source!.handleResidency?.(label);
+      this.requireResidency(label);
     } else if (isNewLabel) {
       this.storedResidency ??= label;
     }
     return saved;
+  }
+
+  /** Later Opens and stored edits get `label`, because they create the document if a restored backup lacks it. */
+  private requireResidency(label: string): void {
+    this.residency = label;
+    this.persistence?.recordResidency(label);
+    this.context.source?.handleResidency?.(label);
   }
 
   private createPersistence(storedEdits: StoredEdits, ownsClientSeqs: boolean): Persistence {
@@ -374,6 +379,7 @@ export class Session extends StateEmitter<SessionEvents> {
       return this.handleFailure(this.markSentEdits(new BivaneError("history_changed", message)));
     }
     this.subscription.handleOpened(opened);
+    if (opened.residency && !this.readOnly) this.requireResidency(opened.residency);
     this.persistence?.recordOpened(opened);
     this.attachOutbox();
     this.emit("open", opened);

@@ -56,18 +56,14 @@ test("an idle provider creates a document that the backup lacks", async () => {
   expect(await readStoredText()).toBe("recent");
 });
 
-describe("a backup lacks a labelled document whose provider has no residency option", () => {
-  let residency: string | undefined;
-  beforeEach(async () => {
-    await createAdminClient().create(getDocumentId(), { residency: "europe" });
-    const { client, provider, text } = openEditor();
-    text.insert(0, "recent");
-    await provider.waitSaved();
-    client.setSites(selectSite((cluster = getNewCluster())));
-    await expect.poll(readStoredText).toBe("recent");
-    ({ residency } = await client.locate(getDocumentId()));
-  });
-  test.fails("the provider creates it with its label", () => expect(residency).toBe("europe"));
+test("a provider without the option gives a document that a backup lacks its label again", async () => {
+  await createAdminClient().create(getDocumentId(), { residency: "europe" });
+  const { client, provider, text } = openEditor();
+  text.insert(0, "recent");
+  await provider.waitSaved();
+  client.setSites(selectSite((cluster = getNewCluster())));
+  await expect.poll(readStoredText).toBe("recent");
+  expect((await client.locate(getDocumentId())).residency).toBe("europe");
 });
 
 test("a session reports the loss, and its pending edits are applied once", async () => {

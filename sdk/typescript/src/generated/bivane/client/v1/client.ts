@@ -341,6 +341,8 @@ export interface Opened {
   historyId: number;
   /** The "sub" of the session's token. */
   subject: string;
+  /** The document's label, if it has one. An editor passes it to its later Opens, which may create the document again after a restore. */
+  residency?: string | undefined;
 }
 
 /** Route describes how a request reached the owner. It is absent when all counts are 0. */
@@ -2314,7 +2316,7 @@ export const Open: MessageFns<Open> = {
 };
 
 function createBaseOpened(): Opened {
-  return { seq: 0, epoch: 0, owner: "", route: undefined, historyId: 0, subject: "" };
+  return { seq: 0, epoch: 0, owner: "", route: undefined, historyId: 0, subject: "", residency: undefined };
 }
 
 export const Opened: MessageFns<Opened> = {
@@ -2336,6 +2338,9 @@ export const Opened: MessageFns<Opened> = {
     }
     if (message.subject !== "") {
       writer.uint32(50).string(message.subject);
+    }
+    if (message.residency !== undefined) {
+      writer.uint32(58).string(message.residency);
     }
     return writer;
   },
@@ -2399,6 +2404,14 @@ export const Opened: MessageFns<Opened> = {
             }
 
             message.subject = reader.string();
+            continue;
+          }
+          case 7: {
+            if (tag !== 58) {
+              break;
+            }
+
+            message.residency = reader.string();
             continue;
           }
         }
