@@ -415,6 +415,9 @@ func TestSnapshotThatTheSurvivorHasReplacedIsNoDiscardedChange(t *testing.T) {
 		node.Crash()
 	}
 	c.reviveDocument(lost)
+	replacement := &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.Snapshot{Seq: 2, Data: []byte("aa")}}}
+	require.Nil(t, c.Submit(survivor, documentID, replacement).Error)
+	c.RunFor(time.Second)
 	flush := &wire.Request{Operation: &wire.Request_HistoryRead{HistoryRead: &wire.HistoryRead{ListsVersions: true}}}
 	require.Nil(t, c.Submit(survivor, documentID, flush).Error)
 	next := startCluster(t)
