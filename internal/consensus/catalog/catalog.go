@@ -41,6 +41,8 @@ type Catalog struct {
 	index     placementIndex
 	marks     recoveryMarks
 	pointers  *SparseTable
+	// lastAllocationsUnixMs is keyed by boot ID.
+	lastAllocationsUnixMs map[uint64]int64
 	// dormantGroupIDs has the groups of the dormant replicas by key.
 	dormantGroupIDs map[string][]uint64
 	// inactive has the Quarantined and the Unregistered replicas by key.
@@ -56,7 +58,7 @@ type Catalog struct {
 func Open(env *host.Environment, links *link.Manager) *Catalog {
 	nodes := newNodeTable()
 	c := &Catalog{
-		env: env, nodes: nodes,
+		env: env, nodes: nodes, lastAllocationsUnixMs: map[uint64]int64{},
 		index:           placementIndex{links: links, nodes: nodes, placements: map[string]*Placement{}, sharedCounts: link.WatchCounts{}},
 		dormantGroupIDs: map[string][]uint64{}, inactive: map[Lifecycle]map[string][]*wire.ReplicaState{},
 	}
@@ -179,6 +181,10 @@ func (c *Catalog) indexEntry(e *entry, state *wire.ReplicaState) {
 		e.flags |= flagRecovering
 		c.counts.Recovering++
 	}
+	if hasStableConfiguration(e.getKey(), state) {
+		e.flags |= flagStable
+	}
+	c.recordAllocation(state)
 	c.index.setPlacement(e, state.Record.Configuration)
 }
 

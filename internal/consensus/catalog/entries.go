@@ -41,6 +41,8 @@ const (
 	// flagMarked and flagMarkedEarlier say that the replica has a recovery mark of this boot, or of the previous one.
 	flagMarked
 	flagMarkedEarlier
+	// flagStable is the result of hasStableConfiguration.
+	flagStable
 )
 
 const entryBytes = int(unsafe.Sizeof(entry{}) + unsafe.Sizeof(getTag(0)))

@@ -9,6 +9,8 @@ type Selection struct {
 	IncludesPlacement func(*Placement) bool
 	// IncludesKey may be nil. It is called for every replica, so it must be cheap.
 	IncludesKey func(key string) bool
+	// IncludesClass is IncludesKey with the Class of the replica, which may be the zero one. It is called at most once for each replica.
+	IncludesClass func(key string, class Class) bool
 	// IncludesPending and IncludesDisplaced select the replicas for which HasPendingWork and MayBeDisplaced hold.
 	IncludesPending, IncludesDisplaced bool
 }
@@ -58,7 +60,7 @@ func (s *selectionSource) TakeKeys(limit int) (keys []string, status SourceStatu
 	}
 	if s.catalog.entries.scanEntries(&s.cursor, func(e *entry) bool {
 		if s.catalog.getCurrentFlags(e)&selectedFlags != 0 || s.IncludesPlacement != nil && includesPlacement(e.placement) ||
-			s.IncludesKey != nil && s.IncludesKey(e.getKey()) {
+			s.IncludesKey != nil && s.IncludesKey(e.getKey()) || s.IncludesClass != nil && s.IncludesClass(e.getKey(), e.getClass()) {
 			keys = append(keys, e.getKey())
 		}
 		scannedCount++

@@ -25,6 +25,8 @@ type findings struct {
 	passNumber      int
 	unverifiedPeers map[*link.Peer]int
 	deficient       map[memberKey]deficiency
+	// deficientKeys has the highest passNumber in deficient for each key.
+	deficientKeys map[string]int
 }
 
 func (f *findings) markUnverified(peer *link.Peer) {
@@ -39,16 +41,17 @@ func (f *findings) markDeficient(key string, replicaID uint64) { f.markBehind(ke
 
 func (f *findings) markBehind(key string, replicaID, epoch uint64) {
 	if f.deficient == nil {
-		f.deficient = map[memberKey]deficiency{}
+		f.deficient, f.deficientKeys = map[memberKey]deficiency{}, map[string]int{}
 	}
-	f.deficient[memberKey{key, replicaID}] = deficiency{f.passNumber + 1, epoch}
+	f.deficient[memberKey{key, replicaID}], f.deficientKeys[key] = deficiency{f.passNumber + 1, epoch}, f.passNumber+1
 }
 
 func (f *findings) expireEntries() {
 	maps.DeleteFunc(f.unverifiedPeers, func(_ *link.Peer, passNumber int) bool { return passNumber <= f.passNumber })
 	maps.DeleteFunc(f.deficient, func(_ memberKey, found deficiency) bool { return found.passNumber <= f.passNumber })
+	maps.DeleteFunc(f.deficientKeys, func(_ string, passNumber int) bool { return passNumber <= f.passNumber })
 	if len(f.deficient) == 0 {
-		f.deficient = nil
+		f.deficient, f.deficientKeys = nil, nil
 	}
 }
 
@@ -56,6 +59,12 @@ func (f *findings) expireEntries() {
 // no comparison with it has ended since.
 func (r *Recovery) IsUnverified(peer *link.Peer) bool {
 	return r.postponed[peer] || r.findings.unverifiedPeers[peer] > 0
+}
+
+// HasFindings is false only if IsDeficient and IsBehind are false for every replica of key.
+func (r *Recovery) HasFindings(key string) bool {
+	_, hasMissingVoter := r.FindMissingVoter(key)
+	return hasMissingVoter || r.findings.deficientKeys[key] > 0
 }
 
 // IsDeficient reports whether a recent comparison found a replica of key lost.

@@ -152,7 +152,9 @@ func NewEngine(env *host.Environment, links *link.Manager, handler Handler, regi
 	engine.responses.disk, engine.notices.engine = env.Disk, engine
 	engine.retransmitter.timer = env.Clock.NewTimer(engine.retransmitter.checkLeaders)
 	engine.preVoters.purgeTimer = env.Clock.NewTimer(engine.preVoters.purgeReplicas)
-	engine.lag = lagTracker{engine: engine, expiries: map[groupMember]time.Duration{}, timer: env.Clock.NewTimer(engine.lag.reviewMembers)}
+	engine.lag = lagTracker{
+		engine: engine, expiries: map[groupMember]time.Duration{}, keyExpiries: map[string]time.Duration{}, timer: env.Clock.NewTimer(engine.lag.reviewMembers),
+	}
 	engine.tails = newTailCache(env)
 	engine.heldAppends.purgeTimer = env.Clock.NewTimer(engine.heldAppends.purgeMessages)
 	engine.newOwners.timer = env.Clock.NewTimer(engine.newOwners.closeUnused)

@@ -30,6 +30,8 @@ type lagTracker struct {
 	watched []watchedMember
 	// expiries holds the reports of all leaders, this node's included.
 	expiries map[groupMember]time.Duration
+	// keyExpiries has the latest of expiries for each key, also after its member has caught up.
+	keyExpiries map[string]time.Duration
 	// own holds the replicas that were behind when they recovered, and have not caught up since.
 	own []ownLag
 }
@@ -61,6 +63,9 @@ func (e *Engine) IsLagging(key string, replicaID uint64) bool {
 	return e.lag.expiries[groupMember{key, replicaID}] > e.env.Clock.Now()
 }
 
+// HasLagReport is false only if IsLagging is false for every replica of key.
+func (e *Engine) HasLagReport(key string) bool { return e.lag.keyExpiries[key] > e.env.Clock.Now() }
+
 // CountReplicasBehind returns how many of the node's replicas still lack entries that they missed before its start.
 func (e *Engine) CountReplicasBehind() int { return len(e.lag.own) }
 
@@ -76,7 +81,8 @@ func (e *Engine) HandleLagReport(report *wire.LagReport) {
 		if member := (groupMember{voter.Key, voter.ReplicaId}); voter.HasCaughtUp {
 			delete(e.lag.expiries, member)
 		} else {
-			e.lag.expiries[member] = e.env.Clock.Now() + lagLifetime
+			expiresAt := e.env.Clock.Now() + lagLifetime
+			e.lag.expiries[member], e.lag.keyExpiries[voter.Key] = expiresAt, expiresAt
 		}
 	}
 	e.lag.timer.RunWithin(lagReviewInterval)
@@ -104,6 +110,7 @@ func (t *lagTracker) watchTransfers(r *Replica) {
 func (t *lagTracker) reviewMembers() {
 	now, reports := t.engine.env.Clock.Now(), lagReports{byPeer: map[*link.Peer]*wire.LagReport{}}
 	maps.DeleteFunc(t.expiries, func(_ groupMember, expiresAt time.Duration) bool { return expiresAt <= now })
+	maps.DeleteFunc(t.keyExpiries, func(_ string, expiresAt time.Duration) bool { return expiresAt <= now })
 	kept := t.watched[:0]
 	for _, watched := range t.watched {
 		if watched.reviewProgress(now, &reports) {
@@ -115,7 +122,7 @@ func (t *lagTracker) reviewMembers() {
 	for _, peer := range reports.peers {
 		peer.Send(&wire.Message{Body: &wire.Message_LagReport{LagReport: reports.byPeer[peer]}})
 	}
-	if len(t.watched)+len(t.expiries)+len(t.own) > 0 {
+	if len(t.watched)+len(t.keyExpiries)+len(t.own) > 0 {
 		t.timer.RunWithin(lagReviewInterval)
 	}
 }

@@ -56,7 +56,12 @@ type censusSweep struct {
 	census          Census
 	waiting, served []func(Census)
 	isLabelChecked  map[string]bool
+	// classCounts has the counts of one replica of each class that this pass has visited.
+	classCounts map[catalog.Class]groupCounts
 }
+
+// groupCounts is what one replica of an available group adds to a Census.
+type groupCounts struct{ splits, underReplicatedSplits, atRiskGroups int }
 
 // TakeCensus counts the node's groups. Concurrent calls share one pass.
 func (r *Repairer) TakeCensus(done func(Census)) {
@@ -67,12 +72,16 @@ func (r *Repairer) TakeCensus(done func(Census)) {
 // StartPass implements catalog.SweepHandler.
 func (c *censusSweep) StartPass() {
 	c.census, c.served, c.waiting = Census{CoVoters: map[string]CoVoter{}}, c.waiting, nil
-	c.isLabelChecked = map[string]bool{}
+	c.isLabelChecked, c.classCounts = map[string]bool{}, map[catalog.Class]groupCounts{}
+	c.sweep.Select(catalog.Selection{IncludesClass: func(key string, class catalog.Class) bool { return !c.countByClass(key, class) }})
 	c.census.cutLinksVersion = c.repairer.Recovery.GetCutLinksVersion()
 }
 
 // EndPass implements catalog.SweepHandler.
 func (c *censusSweep) EndPass() {
+	for bootID, lastUnixMs := range c.repairer.Engine.Catalog().ListAllocations() {
+		c.census.AddBoot(bootID, lastUnixMs)
+	}
 	for _, done := range c.served {
 		done(c.census)
 	}
@@ -140,9 +149,39 @@ func (c *censusSweep) checkResidency(label string) {
 	}
 }
 
+// hasFindings reports whether assessMember may judge a member of key otherwise than that of another closed group on the same node.
+func (r *Repairer) hasFindings(key string) bool {
+	return r.Recovery.HasFindings(key) || r.Engine.HasLagReport(key)
+}
+
+// countByClass reports whether it has counted the replica of key like an earlier one of its class.
+func (c *censusSweep) countByClass(key string, class catalog.Class) bool {
+	counts, isKnown := c.classCounts[class]
+	if !isKnown || c.repairer.hasFindings(key) {
+		return false
+	}
+	c.census.Splits += counts.splits
+	c.census.UnderReplicatedSplits += counts.underReplicatedSplits
+	c.census.AtRiskGroups += counts.atRiskGroups
+	return true
+}
+
 // VisitReplica implements catalog.SweepHandler.
 func (c *censusSweep) VisitReplica(key string, state *wire.ReplicaState, done func()) {
 	defer done()
+	r, census, previous := c.repairer, &c.census, c.census
+	c.countReplica(key, state)
+	// An unavailable group is listed by its name, and the replacement of a voter on an emptied node depends on the key.
+	if class := r.Engine.Catalog().FindClass(key); class.Placement != nil && !r.hasFindings(key) &&
+		census.UnavailableSplits == previous.UnavailableSplits && r.Placer.CountEmptied(class.Placement.Nodes) <= 1 {
+		c.classCounts[class] = groupCounts{
+			census.Splits - previous.Splits, census.UnderReplicatedSplits - previous.UnderReplicatedSplits, census.AtRiskGroups - previous.AtRiskGroups,
+		}
+	}
+}
+
+// countReplica may depend on key or on state beyond its catalog.Class only where VisitReplica keeps no counts.
+func (c *censusSweep) countReplica(key string, state *wire.ReplicaState) {
 	r := c.repairer
 	configuration := state.Record.Configuration
 	voters := location.RankMembers(state.Record)

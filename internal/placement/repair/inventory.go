@@ -29,7 +29,7 @@ var conditionsFromWorst = []string{ConditionLost, ConditionUnreachable, Conditio
 // Inventory is the part of a census from which another node plans an audit of the home shards.
 type Inventory struct {
 	Shards []*wire.ShardReplica
-	// BootIDs holds the boots for which the replicas were allocated. It is complete up to MaxListedBoots.
+	// BootIDs holds the boots for which the replicas were allocated, those deleted in this boot included. It is complete up to MaxListedBoots.
 	BootIDs []uint64
 	// LastAllocationsUnixMs holds the time of the last allocation for each of BootIDs.
 	LastAllocationsUnixMs []int64
@@ -51,8 +51,6 @@ func (i *Inventory) AddBoot(bootID uint64, allocationUnixMs int64) {
 }
 
 func (r *Repairer) addToInventory(inventory *Inventory, key string, state *wire.ReplicaState) {
-	member := location.FindMember(state.Record.Configuration, state.ReplicaId)
-	inventory.AddBoot(member.GetBootId(), member.GetAllocationUnixMs())
 	if !location.IsShardKey(key) {
 		return
 	}
