@@ -69,6 +69,8 @@ type sender struct {
 	reservedBytes int
 	// isWaiting is set while the next chunk waits for the link, the memory budget or the throttle.
 	isWaiting, isStopped bool
+	// waitNumber identifies that wait, so that the end of an abandoned one does nothing.
+	waitNumber int
 }
 
 type sizedChunk struct {
@@ -104,6 +106,8 @@ func (m *Migrator) UpdateTransfers(replica *replication.Replica) {
 	for _, running := range slices.Clone(m.outbound[replica]) {
 		if slices.ContainsFunc(running.listReplicaIDs(), func(id uint64) bool { return location.FindMember(configuration, id) == nil }) {
 			running.stopTransfer()
+		} else {
+			running.promoteIfNeeded()
 		}
 	}
 	for _, member := range configuration.Members {
@@ -117,7 +121,11 @@ func (m *Migrator) UpdateTransfers(replica *replication.Replica) {
 		}
 		if own := m.moves[replica]; own != nil {
 			// The target is the first member, so its followers have no transfer yet.
-			started.priority, started.relay = own.plan.Priority, own.planRelay(replica, member)
+			started.relay = own.planRelay(replica, member)
+			// A voter without the state is a missing copy, whatever the reason for the move.
+			if !location.IsVoter(member) {
+				started.priority = own.plan.Priority
+			}
 		}
 		started.mayHaveCopy = started.relay == nil && location.IsCopyHolder(configuration, member.Node.Name) &&
 			replica.StateMachine().SizeBytes() > minContinuedBytes
@@ -154,6 +162,15 @@ func (s *sender) restoresQuorum() bool {
 	})
 }
 
+// promoteIfNeeded abandons the wait of a chunk that the group has begun to need for its quorum. A busy node's queue can take minutes.
+func (s *sender) promoteIfNeeded() {
+	if s.isWaiting && !s.priority.GetRestoresQuorum() && s.restoresQuorum() {
+		s.isWaiting = false
+		s.waitNumber++
+		s.queueChunk()
+	}
+}
+
 // hasEmptyFirstChunk reports whether the transfer sends no state until the member has answered.
 func (s *sender) hasEmptyFirstChunk() bool { return s.mayHaveCopy || s.relayRefusalCount > 0 }
 
@@ -181,7 +198,16 @@ func (s *sender) queueChunk() {
 	} else if s.export == nil || s.hasEmptyFirstChunk() && s.ackedCount == 1 && len(s.window) == 0 {
 		sizeBytes = int(min(s.replica.StateMachine().SizeBytes(), chunkBytes))
 	}
+	waitNumber := s.waitNumber
+	send := func(refusal error) {
+		if s.waitNumber == waitNumber {
+			s.sendChunk(refusal)
+		}
+	}
 	retry := func() {
+		if s.waitNumber != waitNumber {
+			return
+		}
 		s.isWaiting = false
 		if !s.isStopped && !s.replica.IsLeader() {
 			s.stopTransfer()
@@ -200,9 +226,9 @@ func (s *sender) queueChunk() {
 		}
 	}
 	if cost := chunkCost * time.Duration(sizeBytes) / chunkBytes; isLive {
-		env.Admission.Defer(admission.Edit, cost, func() { s.sendChunk(nil) })
+		env.Admission.Defer(admission.Edit, cost, func() { send(nil) })
 	} else {
-		s.migrator.egress.enqueueRequest(&throttleRequest{sizeBytes: sizeBytes, cost: max(cost, minChunkCost), priority: s.priority, done: s.sendChunk})
+		s.migrator.egress.enqueueRequest(&throttleRequest{sizeBytes: sizeBytes, cost: max(cost, minChunkCost), priority: s.priority, done: send})
 	}
 }
 

@@ -249,6 +249,24 @@ func TestDocumentIsWritableWhileBothFollowersAwaitATransfer(t *testing.T) {
 	}
 }
 
+func TestWaitingTransferIsPromotedWhenTheQuorumNeedsIt(t *testing.T) {
+	// Each chunk waits for 32 s.
+	c, _ := startTransferCluster(t, 2<<10, 1, 1)
+	replicas := c.listRankedReplicas()
+	replicas[1].Crash()
+	c.appendEdits(0, 2, "b")
+	c.appendEdits(0, 3, "c")
+	c.startSnapshots(0, makeLargeSnapshot(3, 1))()
+	replicas[1].Start()
+	c.RunFor(3 * time.Second)
+	restartOnEmptyDisk(replicas[2])
+	healedAt := c.Now()
+	for ; c.submitAppend(0, newAppend(4, "d")).Error != nil; c.RunFor(100 * time.Millisecond) {
+		require.Less(t, c.Now()-healedAt, timeouts.Recovery)
+	}
+	require.Less(t, c.Now()-healedAt, timeouts.Recovery)
+}
+
 func TestOnlyOneTransferOfAGroupExceedsTheRateLimit(t *testing.T) {
 	const bytesPerSecond = 256 << 10
 	c, _ := startTransferCluster(t, bytesPerSecond, 1, 1)
