@@ -21,6 +21,11 @@ const (
 	maxRetryDelay = 10 * time.Second
 	// spillFailureCount failed moves in a row send the document to the next best site.
 	spillFailureCount = 3
+	// After an outage, thousands of documents return at once, and busy nodes take minutes for that. A few of them have most of the edits.
+	// So each unfinished move to a node beyond freeMoveCount raises the latency that the edits of a further document must have lost here.
+	freeMoveCount       = 128
+	savingPerQueuedMove = 2 * time.Millisecond
+	backlogRetryDelay   = 4 * time.Second
 )
 
 // OfferOwnership prepares for the move that may follow when this site's editors subscribe at owner.
@@ -120,14 +125,26 @@ func (t *tracker) startMove(target *overlay.Site, reason wire.MoveReason, gain t
 	t.runPlan(plan, gain)
 }
 
+// runPlan starts the move, unless it undoes a failover or a repair, and documents that gain more are waiting.
 func (t *tracker) runPlan(plan migration.Plan, gain time.Duration) {
-	env := t.placer.env
+	env, moveCounts, target := t.placer.env, t.placer.moveCounts, plan.Voters[0].Name
+	// The queue of any other move is at its target, which spills when that is too long.
+	isReturn := t.isFailover || target == env.Self.Name
+	if isReturn && gain*time.Duration(t.editCount) < time.Duration(moveCounts[target]-freeMoveCount)*savingPerQueuedMove {
+		t.notBefore = env.Clock.Now() + env.DrawBackoff(backlogRetryDelay, backlogRetryDelay, 0, 2)
+		t.deferUntil(t.notBefore)
+		return
+	}
+	moveCounts[target]++
 	plan.Priority = &wire.Priority{
 		SavingPerByte: gain.Seconds() * max(1, sumWeights(t.weighEntries())) / float64(1+t.replica.StateMachine().SizeBytes()),
 	}
 	t.isMoving = true
 	t.placer.migrator.Move(t.replica, plan, func(err error) {
 		t.isMoving = false
+		if moveCounts[target]--; moveCounts[target] == 0 {
+			delete(moveCounts, target)
+		}
 		switch {
 		case err == nil:
 			t.ownerSaving, t.replicaSaving, t.failureCount = 0, 0, 0

@@ -53,7 +53,9 @@ type Placer struct {
 	surveys      map[sitePair]*pendingSurvey
 	// pingedSites holds the sites to which confirmRTTs has a ping in flight.
 	pingedSites map[string]bool
-	outages     map[*link.Peer]outage
+	// moveCounts holds the number of the trackers' unfinished moves by the name of the next owner's node.
+	moveCounts map[string]int
+	outages    map[*link.Peer]outage
 
 	reversalCount uint64
 	// emptiedUntilUnix is the latest time in any entry of an emptied node.
@@ -68,6 +70,7 @@ func New(
 	p := &Placer{env: env, links: links, overlay: ring, migrator: migrator, editors: editors, config: config, replicaCount: replicaCount}
 	p.Impairments, p.Labels = impairment.NewMonitor(env, links, ring), labels
 	p.trackers, p.pingedSites = map[*replication.Replica]*tracker{}, map[string]bool{}
+	p.moveCounts = map[string]int{}
 	p.surveys, p.outages = map[sitePair]*pendingSurvey{}, map[*link.Peer]outage{}
 	// NewLRU fails only for a size below 1.
 	p.closedDemand, _ = simplelru.NewLRU[string, demand](closedDemandCount, nil)

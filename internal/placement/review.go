@@ -65,7 +65,7 @@ func (t *tracker) reviewPlacement() {
 	default:
 		t.isStable, t.nextBusyReviewAt = true, now+busyReviewInterval
 		t.reviewOwner()
-		if p.migrator.CanMove(t.replica) {
+		if p.migrator.CanMove(t.replica) && now >= t.notBefore {
 			t.reviewFollowers()
 		}
 		for _, e := range t.entries {

@@ -129,9 +129,11 @@ type Migrator struct {
 	inboundByKey    map[string]*receiver
 	relays          map[uint64]*relay
 	ingress, egress *throttle
-	reservations    *reservationBatcher
-	offers          *simplelru.LRU[reservationID, offer]
-	statistics      Statistics
+	// starts passes only a few admitted moves to the scheduler at a time, because the chunks of running moves wait behind them there.
+	starts       *throttle
+	reservations *reservationBatcher
+	offers       *simplelru.LRU[reservationID, offer]
+	statistics   Statistics
 	// retainedBytes is the most omitted content that the relays keep in memory.
 	retainedBytes int
 	// relayWindowBytes is the sum of the windows of the relays that have unacknowledged chunks.
@@ -172,7 +174,7 @@ func New(env *host.Environment, links *link.Manager, engine *replication.Engine,
 		waiters: map[*replication.Replica][]*host.Timer{}, inboundByKey: map[string]*receiver{}, relays: map[uint64]*relay{},
 		preemptorCounts: map[*replication.Replica]int{}, replacementCounts: map[*replication.Replica][admission.ClassCount]int{},
 		ingress: newThrottle(env, bytesPerSecond), egress: newThrottle(env, bytesPerSecond), disk: diskBudget{spareBytes: math.MaxInt64},
-		memberBatches: map[uint64]*memberBatch{}, lastBatchTimes: map[*link.Peer]time.Duration{},
+		starts: newThrottle(env, bytesPerSecond), memberBatches: map[uint64]*memberBatch{}, lastBatchTimes: map[*link.Peer]time.Duration{},
 		sizeRefusals: sizeRefusals, reservations: newReservationBatcher(env), releasedGuards: map[*replication.Replica]uint64{},
 	}
 }
@@ -244,7 +246,7 @@ func (m *Migrator) Move(replica *replication.Replica, plan Plan, done func(error
 		if err != nil || plan.Priority.GetRepair() || replica.IsBackground() {
 			proposeLearners(voters, err)
 		} else {
-			m.env.Admission.Defer(admission.Move, sourceCost, func() { proposeLearners(voters, nil) })
+			m.starts.enqueueRequest(&throttleRequest{cost: sourceCost, priority: plan.Priority, done: func(err error) { proposeLearners(voters, err) }})
 		}
 	}
 	started.useOffer = func() bool {
