@@ -216,3 +216,8 @@ func shuffleSlice[T any](random *rand.Rand, elements []T) []T {
 	random.Shuffle(len(elements), func(a, b int) { elements[a], elements[b] = elements[b], elements[a] })
 	return elements
 }
+
+// HasStartBetween reports whether any of injections starts from start to end, both inclusive.
+func HasStartBetween(injections []Injection, start, end time.Duration) bool {
+	return slices.ContainsFunc(injections, func(injection Injection) bool { return start <= injection.Start && injection.Start <= end })
+}

@@ -73,3 +73,9 @@ func TestFlappingKeepsItsTargetAndSparesItsSite(t *testing.T) {
 	require.True(t, IsLasting(schedule, 37*time.Second, 5*time.Second))
 	require.False(t, IsLasting(schedule, 39*time.Second, 5*time.Second))
 }
+
+func TestOnlyAFaultThatStartsDuringAStatusOverlapsIt(t *testing.T) {
+	injections := []Injection{{Start: 30 * time.Second}, {Start: 70 * time.Second}}
+	require.False(t, HasStartBetween(injections, 60*time.Second, 69*time.Second))
+	require.True(t, HasStartBetween(injections, 60*time.Second, 105*time.Second))
+}

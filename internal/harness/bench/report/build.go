@@ -110,7 +110,7 @@ func buildFaults(run *result.Result) Faults {
 	total.QuorumLostDocuments = run.Measurements.QuorumLostDocuments
 	total.FalseFailovers = run.Measurements.FalseFailovers
 	return Faults{
-		FaultFigures: buildFaultFigures(total, totalLateCount), Each: each, UnavailableSplits: run.Measurements.UnavailableSplits,
+		FaultFigures: buildFaultFigures(total, totalLateCount), Each: each, UnavailableSplits: run.Measurements.UnavailableSplits, Statuses: run.Measurements.Statuses,
 		LastingAckMs: newDistribution(mergeLastingAcks(run)), SettledAckMs: newDistribution(mergeSettledAcks(run)),
 	}
 }

@@ -159,10 +159,11 @@ type FaultFigures struct {
 // Faults describes the effect of the faults.
 type Faults struct {
 	FaultFigures
-	UnavailableSplits *int         `json:"unavailable_splits,omitempty"`
-	LastingAckMs      Distribution `json:"lasting_ack_ms"`
-	SettledAckMs      Distribution `json:"settled_ack_ms"`
-	Each              []Fault      `json:"each"`
+	UnavailableSplits *int            `json:"unavailable_splits,omitempty"`
+	Statuses          []result.Status `json:"statuses,omitempty"`
+	LastingAckMs      Distribution    `json:"lasting_ack_ms"`
+	SettledAckMs      Distribution    `json:"settled_ack_ms"`
+	Each              []Fault         `json:"each"`
 }
 
 // Fault describes one injection.

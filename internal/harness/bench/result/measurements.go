@@ -28,6 +28,7 @@ type Measurements struct {
 	// UnavailableSplits is nil unless the host has asked for the status.
 	UnavailableSplits  *int
 	UnavailableSamples []UnavailableSplit
+	Statuses           []Status
 	Recoveries         Recoveries
 	// MoveCounts counts moves by the names of the previous and the new owner site.
 	MoveCounts map[string]map[string]int
@@ -130,6 +131,7 @@ func (m *Measurements) Merge(other *Measurements) {
 	m.FalseFailovers += other.FalseFailovers
 	m.UnavailableSplits = cmp.Or(m.UnavailableSplits, other.UnavailableSplits)
 	m.UnavailableSamples = append(m.UnavailableSamples, other.UnavailableSamples...)
+	m.Statuses = append(m.Statuses, other.Statuses...)
 	m.Recoveries.merge(&other.Recoveries)
 	for from, counts := range other.MoveCounts {
 		for to, count := range counts {

@@ -108,6 +108,16 @@ func (r *Recoveries) CountLateProbes(faultIndex int) (count int) {
 	return count
 }
 
+// Status describes one run of "bivane status" after a heal.
+type Status struct {
+	AtSeconds         float64 `json:"at_s"`
+	DurationSeconds   float64 `json:"duration_s"`
+	UnavailableSplits int     `json:"unavailable_splits"`
+	IsPartial         bool    `json:"partial"`
+	// IsOverlapped is set if a later fault has started before the answer.
+	IsOverlapped bool `json:"overlapped"`
+}
+
 // UnavailableSplit is an element of "unavailable" in the output of "bivane status --json", with what the bench adds.
 type UnavailableSplit struct {
 	DocumentID       *string  `json:"document_id,omitempty"`

@@ -20,6 +20,7 @@ const maxLocatedSplits = 10
 
 // measureUnavailableSplits records the highest unavailable_splits of "bivane status" 10 s after a heal that has left no fault in
 // force, and the splits that it lists. It covers the documents that closed_probes leaves out, so only the first host of such a run asks.
+// A status during which the next fault has started is recorded, but says nothing about the heal.
 func (r *runner) measureUnavailableSplits(ctx context.Context, measured *result.Measurements) {
 	if r.HostIndex > 0 || r.plan.Scenario.ClosedProbes == 0 {
 		return
@@ -31,6 +32,7 @@ func (r *runner) measureUnavailableSplits(ctx context.Context, measured *result.
 		var status struct {
 			UnavailableSplits *int                      `json:"unavailable_splits"`
 			Unavailable       []result.UnavailableSplit `json:"unavailable"`
+			IsPartial         bool                      `json:"partial"`
 		}
 		askedAt := r.getTime()
 		output, err := r.cluster.RunCommand(ctx, "status", "--json") // It also fails if it has found a fault.
@@ -38,10 +40,16 @@ func (r *runner) measureUnavailableSplits(ctx context.Context, measured *result.
 			r.recordFailure(fmt.Errorf("get the status after the heal at %v: %w", healTime, errors.Join(err, decodeErr)))
 			continue
 		}
-		if measured.UnavailableSplits == nil || *status.UnavailableSplits > *measured.UnavailableSplits {
+		endedAt := r.getTime()
+		isOverlapped := faults.HasStartBetween(r.injections, askedAt, endedAt)
+		measured.Statuses = append(measured.Statuses, result.Status{
+			AtSeconds: askedAt.Seconds(), DurationSeconds: (endedAt - askedAt).Seconds(),
+			UnavailableSplits: *status.UnavailableSplits, IsPartial: status.IsPartial, IsOverlapped: isOverlapped,
+		})
+		if !isOverlapped && (measured.UnavailableSplits == nil || *status.UnavailableSplits > *measured.UnavailableSplits) {
 			measured.UnavailableSplits = status.UnavailableSplits
 		}
-		if *status.UnavailableSplits > 0 {
+		if *status.UnavailableSplits > 0 || status.IsPartial {
 			r.saveStatus(output, askedAt)
 			r.describeSplits(ctx, status.Unavailable, askedAt)
 			measured.UnavailableSamples = append(measured.UnavailableSamples, status.Unavailable...)
