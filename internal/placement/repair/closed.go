@@ -92,6 +92,7 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 		c.mover.deferStep(closeCost, func() {
 			if owner := c.findWaitingOwner(key); owner != nil && !owner.CloseIfIdle() {
 				c.idleCount++
+				c.repairer.HandleOwnerChange(owner)
 			}
 			done()
 		})
@@ -100,10 +101,10 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 	}
 }
 
-// findWaitingOwner returns the replica of key if clients have used it as the owner, and its repair has not started.
+// findWaitingOwner returns the replica of key if clients have used it as the owner, and its repair could start but has not.
 func (c *closedSweep) findWaitingOwner(key string) *replication.Replica {
 	r := c.repairer
-	if replica := r.Engine.Find(key); replica != nil && replica.IsOpen() && r.Migrator.CanMove(replica) && r.needsRepair(replica) {
+	if replica := r.Engine.Find(key); replica != nil && replica.IsOpen() && replica.IsPublished() && r.Migrator.CanMove(replica) && r.needsRepair(replica) {
 		return replica
 	}
 	return nil
