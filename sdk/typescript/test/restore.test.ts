@@ -1,5 +1,5 @@
 /** Clients that have seen edits which a restore from a backup loses. */
-import { beforeEach, describe, expect, test } from "vitest";
+import { beforeEach, expect, test } from "vitest";
 import type { DevCluster } from "../../../web/testing/cluster.ts";
 import type { ClaimedQueue, Client, EditQueue, EditStore } from "../src/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
