@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,7 +48,9 @@ func followProgress(
 			return fmt.Errorf("the operation continues, but its progress is unknown: %w", err)
 		}
 		line, err := describe(status)
-		if status.Partial {
+		if index := slices.IndexFunc(status.Nodes, (*wire.NodeStatus).GetCensusLate); index >= 0 {
+			line, err = fmt.Sprintf("Waiting for node %q, which is too busy to count its splits.", status.Nodes[index].Name), nil
+		} else if status.Partial {
 			line = fmt.Sprintf("Waiting for node %q to join the cluster, and to hear from every site.", status.ReportedBy)
 			err = fmt.Errorf("the progress is unknown, because node %q has not joined the cluster, or some sites do not answer it: ask another node", status.ReportedBy)
 		}

@@ -27,6 +27,24 @@ const (
 type verifiedCensus struct {
 	repair.Census
 	isSafeToStop bool
+	// isLate is set if the census has not ended within censusTimeout. It then has only Shards.
+	isLate bool
+}
+
+// limitCensusWait returns the callback for the census of query. It calls done with that, or with a late census after censusTimeout.
+func (m *Manager) limitCensusWait(query *wire.StatusQuery, done func(verifiedCensus)) func(verifiedCensus) {
+	if !query.AcceptsLateCensus {
+		return done
+	}
+	timer := m.Env.Clock.AfterFunc(censusTimeout, func() {
+		done(verifiedCensus{Census: repair.Census{Inventory: m.Repairer.TakeShardInventory()}, isLate: true})
+	})
+	return func(census verifiedCensus) {
+		if timer.IsPending() {
+			timer.Stop()
+			done(census)
+		}
+	}
 }
 
 // verifyCensus sends probe to the co-voters of the result of getCensus, and calls getCensus once more if one has failed.
@@ -42,7 +60,9 @@ func (m *Manager) verifyCensus(getCensus func(func(repair.Census)), probe *wire.
 			peers = append(peers, m.Links.Self())
 		}
 		m.probePeers(peers, probe, coVoterProbeTimeout, func(isUnanswered map[*link.Peer]bool) {
-			finish := func(census repair.Census) { done(verifiedCensus{census, m.isSafeToStop(census, isUnanswered)}) }
+			finish := func(census repair.Census) {
+				done(verifiedCensus{Census: census, isSafeToStop: m.isSafeToStop(census, isUnanswered)})
+			}
 			if !m.Repairer.IsCensusOutdated(first) {
 				finish(first)
 				return

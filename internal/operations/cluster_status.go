@@ -74,6 +74,20 @@ func markLate(status *wire.ClusterStatus, lateSites []string, consequence string
 	}
 }
 
+func markLateCensuses(status *wire.ClusterStatus) {
+	var names []string
+	for _, node := range status.Nodes {
+		if node.CensusLate {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) > 0 {
+		status.Partial, status.Problems = true, append(status.Problems, fmt.Sprintf(
+			"%d nodes were too busy to count their splits in time, among them %q, so the counts may be too low: repeat the command",
+			len(names), names[:min(len(names), maxNamedNodes)]))
+	}
+}
+
 func findUsableDomains(status *wire.ClusterStatus) map[string]bool {
 	domains := map[string]bool{}
 	for _, node := range status.Nodes {
@@ -138,7 +152,7 @@ func (m *Manager) collectSites(startedAt time.Duration, sites []*overlay.Site, i
 	cluster.TargetReplicas = uint32(m.Repairer.GetVoterTarget())
 	collected := &collection{status: cluster, sites: sites, sitesByNode: map[string]string{}, startedAt: startedAt}
 	var lateSites []string
-	query := &wire.StatusQuery{WholeSite: true, Fresh: isFresh, IsFromConnectedNode: !m.Links.IsIsolated()}
+	query := &wire.StatusQuery{WholeSite: true, Fresh: isFresh, IsFromConnectedNode: !m.Links.IsIsolated(), AcceptsLateCensus: true}
 	host.RunForEach(sites, func(site *overlay.Site, finish func()) {
 		m.querySiteUntil(startedAt+collectionTimeout, site, query, func(status *wire.SiteStatus) {
 			if status == nil {
@@ -164,6 +178,7 @@ func (m *Manager) collectSites(startedAt time.Duration, sites []*overlay.Site, i
 		cluster.Unavailable = repair.SelectWorst(cluster.Unavailable)
 		cluster.SettingDifferences = listSettingDifferences(collected.settings)
 		markLate(cluster, lateSites, "so their nodes are listed as unreachable")
+		markLateCensuses(cluster)
 		checkReplicaSettings(cluster)
 		explainWaitingSplits(cluster)
 		revokeSafeToStop(cluster.Nodes, collected.dependencies)

@@ -15,6 +15,8 @@ const (
 	// nodeQueryTimeout allows for a census of the largest node.
 	nodeQueryTimeout = 30 * time.Second
 	siteQueryTimeout = nodeQueryTimeout + 5*time.Second
+	// censusTimeout lets a busy node answer within nodeQueryTimeout. It would otherwise count as unreachable, and its splits as unavailable.
+	censusTimeout = nodeQueryTimeout - 5*time.Second
 	// repeatedQueryTimeout is for a node that has missed a query over another path.
 	repeatedQueryTimeout = 10 * time.Second
 	// The timeouts of a status's steps add up, so it has two deadlines after its start, within the minute that a command waits.
@@ -133,7 +135,10 @@ func (m *Manager) answerRelayedQuery(query *wire.StatusQuery, done func(*wire.Si
 
 // newNodeQuery returns what query asks of each node.
 func newNodeQuery(query *wire.StatusQuery) *wire.StatusQuery {
-	return &wire.StatusQuery{Fresh: query.Fresh, DocumentPrefix: query.DocumentPrefix, Audit: query.Audit, IsFromConnectedNode: query.IsFromConnectedNode}
+	return &wire.StatusQuery{
+		Fresh: query.Fresh, DocumentPrefix: query.DocumentPrefix, Audit: query.Audit, IsFromConnectedNode: query.IsFromConnectedNode,
+		AcceptsLateCensus: query.AcceptsLateCensus,
+	}
 }
 
 func listIdentities(nodes []*overlay.Node) (identities []*wire.Node) {

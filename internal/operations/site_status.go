@@ -45,7 +45,7 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 		node.CutOff = isCutOff
 		done(&wire.SiteStatus{
 			Nodes: []*wire.NodeStatus{node}, RecentMoves: m.listOwnerChanges(),
-			ShardReplicas: census.Shards, Stores: m.describeStore(census.Inventory, dormant),
+			ShardReplicas: census.Shards, Stores: m.describeStore(census, dormant),
 			Quarantined: m.Engine.Catalog().ListQuarantined(maxQuarantinedPerNode),
 			Unavailable: repair.SelectWorst(census.Unavailable), UnavailableHomeShards: uint32(census.UnavailableShardCount),
 			StopDependencies: m.listStopDependencies(census), Settings: m.settings,
@@ -61,9 +61,9 @@ func (m *Manager) answerQuery(query *wire.StatusQuery, done func(*wire.SiteStatu
 	case query.DocumentPrefix != nil:
 		done(&wire.SiteStatus{DocumentIds: m.scanDocumentIDs(*query.DocumentPrefix)})
 	case query.Fresh:
-		m.verifyCensus(m.takeCensusForOperator, &wire.OperatorRequest{CheckLinks: true}, describe)
+		m.verifyCensus(m.takeCensusForOperator, &wire.OperatorRequest{CheckLinks: true}, m.limitCensusWait(query, describe))
 	default:
-		m.verifyCensus(m.GetRecentCensus, &wire.OperatorRequest{}, describe)
+		m.verifyCensus(m.GetRecentCensus, &wire.OperatorRequest{}, m.limitCensusWait(query, describe))
 	}
 }
 
@@ -77,7 +77,8 @@ func (m *Manager) listStopDependencies(census verifiedCensus) []*wire.StopDepend
 }
 
 // describeStore returns this node's StoreHistory, or nothing if that would be incomplete.
-func (m *Manager) describeStore(inventory repair.Inventory, dormant []*wire.KeyedRecord) []*wire.StoreHistory {
+func (m *Manager) describeStore(census verifiedCensus, dormant []*wire.KeyedRecord) []*wire.StoreHistory {
+	inventory := census.Inventory
 	inventory.AddBoot(m.Env.BootID, math.MaxInt64)
 	for _, group := range dormant {
 		for _, member := range group.Record.Configuration.Members {
@@ -86,7 +87,7 @@ func (m *Manager) describeStore(inventory repair.Inventory, dormant []*wire.Keye
 			}
 		}
 	}
-	if len(inventory.BootIDs) > repair.MaxListedBoots || len(dormant) == maxCountedDormant {
+	if census.isLate || len(inventory.BootIDs) > repair.MaxListedBoots || len(dormant) == maxCountedDormant {
 		return nil
 	}
 	return []*wire.StoreHistory{{
@@ -126,7 +127,7 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	if census.ResidencyShortage != nil {
 		status.ResidencyShortage = census.ResidencyShortage.Error()
 	}
-	status.SafeToStop = census.isSafeToStop
+	status.SafeToStop, status.CensusLate = census.isSafeToStop, census.isLate
 	status.Splits = uint32(census.Splits)
 	status.UnderReplicatedSplits = uint32(census.UnderReplicatedSplits)
 	status.UnavailableSplits = uint32(census.UnavailableSplits)

@@ -42,12 +42,16 @@ func checkStop(selection StopSelection, status *wire.ClusterStatus, dependencies
 		spaceHint = fmt.Sprintf(", which may be because node %q is full", status.Nodes[index].Name)
 	}
 	for _, node := range status.Nodes {
+		if node.CensusLate {
+			// It may count on any selected node that has not reported.
+			check.Reasons = append(check.Reasons, fmt.Sprintf("node %q was too busy to count its splits in time", node.Name))
+		}
 		if selected[node.Name] == nil {
 			continue
 		}
 		check.Nodes = append(check.Nodes, node.Name)
 		switch isReachable := node.State != StateUnreachable; {
-		case isReachable && !node.SafeToStop:
+		case isReachable && !node.SafeToStop && !node.CensusLate:
 			check.Reasons = append(check.Reasons, fmt.Sprintf("a split needs node %q for its quorum%s", node.Name, spaceHint))
 		case !isReachable && status.UnavailableSplits > 0:
 			check.Reasons = append(check.Reasons, fmt.Sprintf(

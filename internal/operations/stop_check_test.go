@@ -45,3 +45,11 @@ func TestCheckStop(t *testing.T) {
 	_, err = checkStop(StopSelection{}, status, dependencies)
 	require.ErrorContains(t, err, "at least one")
 }
+
+func TestNoStopIsSafeWithALateCensus(t *testing.T) {
+	status := &wire.ClusterStatus{Nodes: []*wire.NodeStatus{{Name: "paris-1", CensusLate: true}, {Name: "rome-1", State: StateUnreachable}}}
+	check, err := checkStop(StopSelection{Nodes: []string{"rome-1"}}, status, nil)
+	require.NoError(t, err)
+	require.False(t, check.SafeToStop)
+	require.Equal(t, []string{`node "paris-1" was too busy to count its splits in time`}, check.Reasons)
+}

@@ -128,8 +128,10 @@ type StatusQuery struct {
 	RelayedNodes []*Node `protobuf:"bytes,5,rep,name=relayed_nodes,json=relayedNodes,proto3" json:"relayed_nodes,omitempty"`
 	// The node that collects the status reaches other sites, so a receiver that reaches none is on another side of a partition.
 	IsFromConnectedNode bool `protobuf:"varint,70,opt,name=is_from_connected_node,json=isFromConnectedNode,proto3" json:"is_from_connected_node,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node that collects the status knows NodeStatus.census_late.
+	AcceptsLateCensus bool `protobuf:"varint,861,opt,name=accepts_late_census,json=acceptsLateCensus,proto3" json:"accepts_late_census,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StatusQuery) Reset() {
@@ -200,6 +202,13 @@ func (x *StatusQuery) GetRelayedNodes() []*Node {
 func (x *StatusQuery) GetIsFromConnectedNode() bool {
 	if x != nil {
 		return x.IsFromConnectedNode
+	}
+	return false
+}
+
+func (x *StatusQuery) GetAcceptsLateCensus() bool {
+	if x != nil {
+		return x.AcceptsLateCensus
 	}
 	return false
 }
@@ -1149,8 +1158,10 @@ type NodeStatus struct {
 	RefusedRepairBytes uint32 `protobuf:"varint,570,opt,name=refused_repair_bytes,json=refusedRepairBytes,proto3" json:"refused_repair_bytes,omitempty"`
 	// If not empty, why too few failure domains with its label take a document that must leave this node or be repaired.
 	ResidencyShortage string `protobuf:"bytes,660,opt,name=residency_shortage,json=residencyShortage,proto3" json:"residency_shortage,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node has answered before it had counted its splits, so its counts of splits are 0, and it is not safe to stop.
+	CensusLate    bool `protobuf:"varint,861,opt,name=census_late,json=censusLate,proto3" json:"census_late,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1412,6 +1423,13 @@ func (x *NodeStatus) GetResidencyShortage() string {
 		return x.ResidencyShortage
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetCensusLate() bool {
+	if x != nil {
+		return x.CensusLate
+	}
+	return false
 }
 
 // OwnerChange is a document's move or failover to another site.
@@ -1917,7 +1935,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\vcheck_links\x18\x05 \x01(\bR\n" +
 	"checkLinks\x123\n" +
 	"\x05order\x18\x88\x04 \x01(\v2\x1c.bivane.wire.v1.ClusterEntryR\x05orderB\v\n" +
-	"\t_draining\"\xa6\x02\n" +
+	"\t_draining\"\xd7\x02\n" +
 	"\vStatusQuery\x12\x1d\n" +
 	"\n" +
 	"whole_site\x18\x01 \x01(\bR\twholeSite\x12\x14\n" +
@@ -1925,7 +1943,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x0fdocument_prefix\x18\x03 \x01(\tH\x00R\x0edocumentPrefix\x88\x01\x01\x120\n" +
 	"\x05audit\x18\x04 \x01(\v2\x1a.bivane.wire.v1.AuditQueryR\x05audit\x129\n" +
 	"\rrelayed_nodes\x18\x05 \x03(\v2\x14.bivane.wire.v1.NodeR\frelayedNodes\x123\n" +
-	"\x16is_from_connected_node\x18F \x01(\bR\x13isFromConnectedNodeB\x12\n" +
+	"\x16is_from_connected_node\x18F \x01(\bR\x13isFromConnectedNode\x12/\n" +
+	"\x13accepts_late_census\x18\xdd\x06 \x01(\bR\x11acceptsLateCensusB\x12\n" +
 	"\x10_document_prefix\"\x98\x02\n" +
 	"\n" +
 	"AuditQuery\x128\n" +
@@ -2018,7 +2037,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xfd\t\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\x9f\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2055,7 +2075,9 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\acut_off\x18G \x01(\bR\x06cutOff\x12-\n" +
 	"\x12queued_connections\x18H \x01(\rR\x11queuedConnections\x121\n" +
 	"\x14refused_repair_bytes\x18\xba\x04 \x01(\rR\x12refusedRepairBytes\x12.\n" +
-	"\x12residency_shortage\x18\x94\x05 \x01(\tR\x11residencyShortage\"\x9b\x01\n" +
+	"\x12residency_shortage\x18\x94\x05 \x01(\tR\x11residencyShortage\x12 \n" +
+	"\vcensus_late\x18\xdd\x06 \x01(\bR\n" +
+	"censusLate\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +

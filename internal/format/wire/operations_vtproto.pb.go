@@ -55,6 +55,7 @@ func (m *StatusQuery) CloneVT() *StatusQuery {
 	r.Fresh = m.Fresh
 	r.Audit = m.Audit.CloneVT()
 	r.IsFromConnectedNode = m.IsFromConnectedNode
+	r.AcceptsLateCensus = m.AcceptsLateCensus
 	if rhs := m.DocumentPrefix; rhs != nil {
 		tmpVal := *rhs
 		r.DocumentPrefix = &tmpVal
@@ -421,6 +422,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.QueuedConnections = m.QueuedConnections
 	r.RefusedRepairBytes = m.RefusedRepairBytes
 	r.ResidencyShortage = m.ResidencyShortage
+	r.CensusLate = m.CensusLate
 	if rhs := m.UnawareNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -779,6 +781,18 @@ func (m *StatusQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsLateCensus {
+		i--
+		if m.AcceptsLateCensus {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.IsFromConnectedNode {
 		i--
@@ -1678,6 +1692,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CensusLate {
+		i--
+		if m.CensusLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.ResidencyShortage) > 0 {
 		i -= len(m.ResidencyShortage)
 		copy(dAtA[i:], m.ResidencyShortage)
@@ -2474,6 +2500,9 @@ func (m *StatusQuery) SizeVT() (n int) {
 	if m.IsFromConnectedNode {
 		n += 3
 	}
+	if m.AcceptsLateCensus {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2948,6 +2977,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.ResidencyShortage)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CensusLate {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3570,6 +3602,26 @@ func (m *StatusQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFromConnectedNode = bool(v != 0)
+		case 861:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsLateCensus", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsLateCensus = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6554,6 +6606,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ResidencyShortage = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 861:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CensusLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CensusLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

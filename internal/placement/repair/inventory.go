@@ -50,6 +50,17 @@ func (i *Inventory) AddBoot(bootID uint64, allocationUnixMs int64) {
 	}
 }
 
+// TakeShardInventory returns an Inventory that has only Shards. It needs no census.
+func (r *Repairer) TakeShardInventory() (inventory Inventory) {
+	for index := range location.ShardCount {
+		key := location.ShardKey(index)
+		if state := r.Engine.Catalog().FindState(key); state != nil {
+			r.addToInventory(&inventory, key, state)
+		}
+	}
+	return inventory
+}
+
 func (r *Repairer) addToInventory(inventory *Inventory, key string, state *wire.ReplicaState) {
 	if !location.IsShardKey(key) {
 		return
