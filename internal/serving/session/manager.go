@@ -72,7 +72,9 @@ type Manager struct {
 	interestVersion uint64
 	presenceVersion uint64
 	sessionCount    int
-	// writerBacklogEndsAt is the time at which the recent opens of writers would end at writersPerSecond.
+	// writerBudget counts the writers that subscribe at once.
+	writerBudget tokenBucket
+	// writerBacklogEndsAt is the time at which the recent opens of writers would end at massWritersPerSecond.
 	writerBacklogEndsAt time.Duration
 }
 

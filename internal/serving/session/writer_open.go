@@ -18,8 +18,10 @@ const (
 	firstAppendTimeout = 5 * time.Millisecond
 	// subscriptionDelay exceeds the time in which a client answers an ack with Close.
 	subscriptionDelay = 250 * time.Millisecond
-	// A gateway subscribes writers at once unless it gets over writersPerSecond, after a burst of writerBurstCount.
+	// A gateway subscribes writersPerSecond writers at once, after a burst of writerBurstCount.
 	writersPerSecond, writerBurstCount = 200, 50
+	// Above massWritersPerSecond it subscribes none at once, because those few would take 3% of the event loop.
+	massWritersPerSecond = 2000
 )
 
 // writerPhase is the progress of a session's writerOpen.
@@ -43,17 +45,16 @@ type writerOpen struct {
 
 func (m *Manager) shouldConfirmByCommit(options *service.OpenOptions) bool {
 	isWriter := options.Editor && options.SkipHistory && !options.KeepsDeleted && options.SuspectedSite == ""
-	return isWriter && m.env.ClusterVersion.IsFinalized() &&
-		m.countWriter()
+	return isWriter && m.env.ClusterVersion.IsFinalized() && m.countWriter()
 }
 
-// countWriter reports whether the writers exceed their rate. Those above it count too, so that none of a mass open reads.
+// countWriter reports whether a new writer is above the rate of those that subscribe at once.
 func (m *Manager) countWriter() (isAboveRate bool) {
-	const interval = time.Second / writersPerSecond
+	const interval = time.Second / massWritersPerSecond
 	now := m.env.Clock.Now()
-	isAboveRate = m.writerBacklogEndsAt-now >= writerBurstCount*interval
-	m.writerBacklogEndsAt = min(max(m.writerBacklogEndsAt, now)+interval, now+2*writerBurstCount*interval)
-	return isAboveRate
+	isMassOpen := m.writerBacklogEndsAt-now >= writerBurstCount*interval
+	m.writerBacklogEndsAt = min(max(m.writerBacklogEndsAt, now)+interval, now+subscriptionDelay)
+	return isMassOpen || !m.writerBudget.tryTake(rateLimit{writersPerSecond, writerBurstCount}, now, 1)
 }
 
 func (s *session) awaitFirstAppend() {

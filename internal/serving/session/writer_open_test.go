@@ -21,7 +21,8 @@ func TestEveryWriterOfAMassOpenIsAboveTheRateAndNoneAfterIt(t *testing.T) {
 		return aboveRateCount
 	}
 	require.Zero(t, countWriters(1000, time.Second/writersPerSecond))
-	require.Positive(t, countWriters(2*writerBurstCount, time.Millisecond))
-	require.Equal(t, 10_000, countWriters(10_000, time.Millisecond))
-	require.Zero(t, countWriters(1, 2*subscriptionDelay))
+	require.InDelta(t, 1000-writersPerSecond-writerBurstCount, countWriters(1000, time.Millisecond), 1)
+	countWriters(2*writerBurstCount, 100*time.Microsecond)
+	require.Equal(t, 10_000, countWriters(10_000, 100*time.Microsecond))
+	require.Zero(t, countWriters(1, subscriptionDelay))
 }
