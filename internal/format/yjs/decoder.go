@@ -38,9 +38,27 @@ type decoder struct {
 	err    error
 }
 
+// decodeError formats its message only on demand. An owner parses the first edit of every document, and mostly discards the error.
+type decodeError struct {
+	offset    int
+	format    string
+	arguments []any
+}
+
+func (e *decodeError) Error() string {
+	return fmt.Sprintf("byte %d: %s", e.offset, fmt.Sprintf(e.format, e.arguments...))
+}
+
+// updateError is the error of a whole update.
+type updateError struct{ cause error }
+
+func (e updateError) Error() string { return "invalid Yjs v1 update: " + e.cause.Error() }
+
+func (e updateError) Unwrap() error { return e.cause }
+
 func (d *decoder) fail(format string, arguments ...any) {
 	if d.err == nil {
-		d.err = fmt.Errorf("byte %d: %s", d.offset, fmt.Sprintf(format, arguments...))
+		d.err = &decodeError{d.offset, format, arguments}
 	}
 	d.offset = len(d.data)
 }

@@ -1,7 +1,6 @@
 package yjs
 
 import (
-	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -134,7 +133,7 @@ func (d *updateDecoder) readFootprint() (*Footprint, error) {
 		footprint.hasDeletions = true
 	}
 	if err := d.finish(); err != nil {
-		return nil, fmt.Errorf("invalid Yjs v1 update: %w", err)
+		return nil, updateError{err}
 	}
 	return footprint, nil
 }

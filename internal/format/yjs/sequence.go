@@ -1,7 +1,5 @@
 package yjs
 
-import "fmt"
-
 // ParseClientSequence is ParseClientUpdate for one update, or for several concatenated ones, which it
 // merges. None of several may be empty, because a v2 update starts like an empty v1 update.
 func ParseClientSequence(data []byte) (*Update, error) {
@@ -18,7 +16,7 @@ func ParseClientSequence(data []byte) (*Update, error) {
 			d.fail("an empty update is next to other data")
 		}
 		if d.err != nil {
-			return nil, fmt.Errorf("invalid Yjs v1 update: %w", d.err)
+			return nil, updateError{d.err}
 		}
 		merger.addUpdate(update)
 		if d.offset == len(data) {

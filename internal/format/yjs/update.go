@@ -9,7 +9,6 @@ package yjs
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 
@@ -70,7 +69,7 @@ func parseUpdate(data []byte, maxEntries int, yield yielder) (*Update, error) {
 	d := updateDecoder{decoder: decoder{data: data, yield: yield}, maxEntries: maxEntries}
 	update := &Update{insertions: d.readInsertions(), deletions: d.readDeletions(), encoded: data}
 	if err := d.finish(); err != nil {
-		return nil, fmt.Errorf("invalid Yjs v1 update: %w", err)
+		return nil, updateError{err}
 	}
 	return update, nil
 }
