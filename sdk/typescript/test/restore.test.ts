@@ -1,5 +1,8 @@
 /** Clients that have seen edits which a restore from a backup loses. */
-import { beforeEach, expect, test } from "vitest";
+import { beforeEach, describe, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import { WebsocketProvider } from "y-websocket";
+import * as Y from "yjs";
 import type { DevCluster } from "../../../web/testing/cluster.ts";
 import type { ClaimedQueue, Client, EditQueue, EditStore } from "../src/index.ts";
 import { createClient, selectSite, useCluster } from "./fixtures.ts";
@@ -64,6 +67,25 @@ test("a provider without the option gives a document that a backup lacks its lab
   client.setSites(selectSite((cluster = getNewCluster())));
   await expect.poll(readStoredText).toBe("recent");
   expect((await client.locate(getDocumentId())).residency).toBe("europe");
+});
+
+// journal/bugs/libraries-drop-residency.md
+describe("a backup lacks a labelled document whose y-websocket client names no label", () => {
+  let residency: string | undefined;
+  beforeEach(async () => {
+    await createAdminClient().create(getDocumentId(), { residency: "europe" });
+    const getServerUrl = () => `${cluster.getNode("paris").client_url.replace("http", "ws")}/yjs`;
+    const doc = new Y.Doc();
+    doc.getText().insert(0, "recent");
+    for (cluster of [getOldCluster(), getNewCluster()]) {
+      const options = { WebSocketPolyfill: WebSocket as never, disableBc: true };
+      const provider = new WebsocketProvider(getServerUrl(), getDocumentId(), doc, options);
+      onTestFinished(() => provider.destroy());
+      await expect.poll(readStoredText).toBe("recent");
+    }
+    ({ residency } = await createAdminClient().locate(getDocumentId()));
+  });
+  test.fails("it is created with its label", () => expect(residency).toBe("europe"));
 });
 
 test("a session reports the loss, and its pending edits are applied once", async () => {
