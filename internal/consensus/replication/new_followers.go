@@ -44,7 +44,7 @@ func (e *Engine) voteWhileClosed(from *link.Peer, key string, state *wire.Replic
 	e.catalog.WriteAndRelease(key, state)
 	vote := newClosedResponse(key, message, response)
 	vote.describeVoter(state.Record.Configuration, state.CheckpointIndex)
-	e.env.Disk.AfterSync(func() { from.Send(&vote.envelope) })
+	e.sendAfterSync(from, vote)
 	return true
 }
 
@@ -64,9 +64,12 @@ func (e *Engine) appendWhileClosed(from *link.Peer, key string, state *wire.Repl
 		state.HasTail = true
 		e.catalog.WriteAndRelease(key, state)
 	}
-	ack := newClosedResponse(key, message, response)
-	e.env.Disk.AfterSync(func() { from.Send(&ack.envelope) })
+	e.sendAfterSync(from, newClosedResponse(key, message, response))
 	return true
+}
+
+func (e *Engine) sendAfterSync(recipient *link.Peer, response *outgoingMessage) {
+	e.env.Disk.AfterSync(func() { recipient.Send(&response.envelope) })
 }
 
 func newClosedResponse(key string, request *wire.RaftMessage, response raft.Response) *outgoingMessage {
