@@ -39,12 +39,12 @@ func (c *Client) hasQueuedEdits() bool {
 	return false
 }
 
-// isFailingOverWithEdits reports whether the Client is a typist of a failed node, whose hedges must not wait for those of
-// the quiet Clients in its process. It runs without c.mutex.
+// isFailingOverWithEdits reports whether the Client is a typist that has lost a crowded node, whose hedges must not wait for
+// those of the quiet Clients in its process. A silence does not count, because a process that is short of CPU time finds many. It runs without c.mutex.
 func (c *Client) isFailingOverWithEdits() bool {
 	c.mutex.Lock()
 	defer c.unlock()
-	return (c.hasLastFailed || c.connection != nil && c.connection.silent) && c.hasQueuedEdits()
+	return c.connection == nil && readClock() < c.crowdSettledAt && c.hasQueuedEdits()
 }
 
 // drawReconnectDelay leaves the first eighth of the spread to the clients that were waiting at the failure, or have just had edits.

@@ -131,19 +131,23 @@ func TestOnlyATypistOfACrowdedNodeHedgesASlowDial(t *testing.T) {
 
 // The other clients of the process have more handshakes in progress than its budget allows.
 func TestTypistHedgesAheadOfTheQuietClientsOfItsProcess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startCrowdClient(t, crowdSpreadMs, false)
-		for range 300 {
-			startScriptedClient(t)
-		}
-		time.Sleep(time.Second)
-		_, _ = f.session.Submit([]byte("x"))
-		f.primary.Close()
-		lostAt := time.Now()
-		f.waitForDial("london")
-		f.waitForDial("madrid")
-		require.Less(t, time.Since(lostAt), 500*time.Millisecond)
-	})
+	for _, isClosed := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startCrowdClient(t, crowdSpreadMs, false)
+			for range 300 {
+				startScriptedClient(t)
+			}
+			time.Sleep(time.Second)
+			_, _ = f.session.Submit([]byte("x"))
+			if isClosed {
+				f.primary.Close()
+			}
+			editedAt := time.Now()
+			f.waitForDial("london")
+			f.waitForDial("madrid")
+			require.Equal(t, isClosed, time.Since(editedAt) < time.Second, "a mere silence stays within the budget")
+		})
+	}
 }
 
 func TestDisplacedCrowdFirstDialsOnlyItsNearestSite(t *testing.T) {
