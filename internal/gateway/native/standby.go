@@ -18,6 +18,9 @@ const (
 	warningBatchSize, warningBatchCost = 64, 10 * time.Millisecond
 	// The limit of that pause rises by pauseLimitStep with each batch. A small crowd is thus warned quickly, and a large one leaves time for typists.
 	firstPauseLimit, pauseLimitStep, maxPauseLimit = 20 * time.Millisecond, 10 * time.Millisecond, 200 * time.Millisecond
+	// A warning of a silence gains a client two RTTs. It also causes a report, and a dial if the suspicion takes 400 ms more,
+	// so only the first maxSilenceWarningCount clients get one.
+	maxSilenceWarningCount = 256
 	// failureLifetime exceeds the time between two batches, also at a node that is short of CPU time.
 	failureLifetime = time.Second
 	// minReportInterval separates the reports about one node that reach the event loop.
@@ -181,6 +184,9 @@ func (h *Handler) WarnStandbys(site, node string, hasFailed bool) {
 	h.standbys.mutex.Unlock()
 	// Those who have just reported the silence are waiting for an answer, and the others who have reported have had edits.
 	connections := slices.SortedFunc(maps.Keys(reportTimes), func(a, b *connection) int { return reportTimes[b].Compare(reportTimes[a]) })
+	if !hasFailed {
+		connections = connections[:min(len(connections), maxSilenceWarningCount)]
+	}
 	pauseLimit := firstPauseLimit
 	for batch := range slices.Chunk(connections, warningBatchSize) {
 		warning := protocol.StandbyWarning_STANDBY_WARNING_SILENT
