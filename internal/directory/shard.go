@@ -119,9 +119,13 @@ func (s *Shard) List(afterKey string, isIncomplete bool, reply func(*wire.Respon
 	})
 }
 
-func (s *Shard) scanRecords(afterKey string, limit int) (records []*wire.KeyedRecord) {
+func (s *Shard) scanRecords(afterKey string, limit int) []*wire.KeyedRecord {
+	return s.decodeRecords(afterKey, limit, disk.Decode[wire.Record])
+}
+
+func (s *Shard) decodeRecords(afterKey string, limit int, decode func([]byte) *wire.Record) (records []*wire.KeyedRecord) {
 	s.replica.Values().Scan(recordPrefix+afterKey+"\x00", recordPrefix+"\xff", func(name, value []byte) bool {
-		records = append(records, &wire.KeyedRecord{Key: string(name[len(recordPrefix):]), Record: disk.Decode[wire.Record](value)})
+		records = append(records, &wire.KeyedRecord{Key: string(name[len(recordPrefix):]), Record: decode(value)})
 		return len(records) < limit
 	})
 	return records

@@ -486,3 +486,14 @@ func TestBorrowStateReturnsTheStateThatTheTurnShares(t *testing.T) {
 	require.Same(t, f.FindState(key), f.BorrowState(key))
 	require.Nil(t, f.BorrowState(location.DocumentKey("absent")))
 }
+
+func BenchmarkDecodeRecord(b *testing.B) {
+	f, encoded := newFixture(), disk.Encode(newState(0, 1, 2).Record)
+	for name, decode := range map[string]func([]byte) *wire.Record{"own_nodes": disk.Decode[wire.Record], "shared_nodes": f.DecodeRecord} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				decode(encoded)
+			}
+		})
+	}
+}

@@ -22,16 +22,21 @@ func (c *cluster) sumCensuses(nodes []*world.Node) (sum repair.Census) {
 	return sum
 }
 
-func TestCensusDecodesFewClosedReplicas(t *testing.T) {
+func TestStatusAllocatesLittleForEachClosedDocument(t *testing.T) {
 	const documentCount = 2000
 	c := startCluster(t)
 	node := c.Nodes()[0]
+	countStatusAllocations := func() float64 { return testing.AllocsPerRun(1, func() { c.collectStatus() }) }
+	c.storeClosedDocuments(1)
+	fixedCount := countStatusAllocations()
 	c.storeClosedDocuments(documentCount)
 	require.Equal(t, repair.Census{Splits: documentCount}, c.sumCensuses(c.Nodes()))
 	replicaCount := getFabric(node).Engine().Catalog().GetCounts().Active
 	require.Greater(t, replicaCount, documentCount/4)
-	// Decoding a state allocates each of its three members.
+	// A visit of a replica takes at least one allocation.
 	require.Less(t, testing.AllocsPerRun(1, func() { c.takeCensus(node) }), float64(replicaCount))
+	// A record that has its own nodes takes 23 allocations.
+	require.Less(t, countStatusAllocations()-fixedCount, 20.0*documentCount)
 }
 
 func TestCensusCountsAFindingAboutOneReplicaOfAClass(t *testing.T) {
