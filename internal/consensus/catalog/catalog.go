@@ -140,7 +140,7 @@ func (c *Catalog) BorrowState(key string) *wire.ReplicaState {
 	if found.state != nil {
 		return found.state
 	}
-	c.borrowed = stateBlock{}
+	c.borrowed.resetForReuse()
 	return c.decodeEntryInto(&c.borrowed, found)
 }
 

@@ -473,6 +473,7 @@ func TestBorrowedStateEqualsTheStoredOneWithAnyNumberOfMembers(t *testing.T) {
 	for _, nodeNumbers := range [][]int{{1, 2, 3, 4, 5, 6}, {3, 2, 1}, {2}} {
 		expected := newState(nodeNumbers...)
 		expected.Record.Configuration.FormerOwners = []*wire.Node{newNode(7)}
+		expected.Summary, expected.ControlIndexes = make([]byte, len(nodeNumbers)-1), make([]uint64, len(nodeNumbers)-1)
 		expected.Record.Configuration.PlacementHistory = make([]byte, 50*len(nodeNumbers))
 		f.WriteAndRelease(key, expected)
 		require.Equal(t, expected.String(), f.BorrowState(key).String())

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/bivane/fabric/internal/format/location"
+	"github.com/bivane/fabric/internal/format/wire"
 )
 
 // loadBatchBytes of stored states take about 5 ms to read, and as long to index.
@@ -51,13 +52,16 @@ func (c *Catalog) readBatch(buffer []byte, start string) (batch []byte, nextStar
 // indexBatch leaves the ranges of the entries unsorted.
 func (c *Catalog) indexBatch(batch []byte) {
 	var block stateBlock
+	var closedTerm wire.ClosedTerm
 	for len(batch) > 0 {
 		key, keyBytes := protowire.ConsumeBytes(batch)
 		stored, storedBytes := protowire.ConsumeBytes(batch[keyBytes:])
 		batch = batch[keyBytes+storedBytes:]
 		c.dataBuffer = c.nodes.appendCompact(append(c.dataBuffer[:0], key...), stored)
 		added := entry{data: string(c.dataBuffer), keyLength: uint16(len(key))}
-		added.position, block = location.Position(added.getKey()), stateBlock{}
+		added.position = location.Position(added.getKey())
+		block.resetForReuse()
+		block.state.ClosedTerm = &closedTerm // No index depends on it, and the decoder would allocate one.
 		state := c.nodes.decodeInto(&block, added.data[len(key):])
 		c.indexEntry(&added, state)
 		c.checkLabel(state.Record.Configuration)

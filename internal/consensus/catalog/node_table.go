@@ -149,6 +149,11 @@ type recordBlock struct {
 	members        [3]wire.Member
 }
 
+// resetForReuse empties b, and keeps the array of the summary for the decoder.
+func (b *stateBlock) resetForReuse() {
+	*b = stateBlock{state: wire.ReplicaState{Summary: b.state.Summary[:0]}}
+}
+
 // decodeInto takes an empty block.
 func (t *nodeTable) decodeInto(block *stateBlock, compact string) *wire.ReplicaState {
 	t.scratch = append(t.scratch[:0], compact...)

@@ -78,7 +78,7 @@ func (s *Sweep) findState(key string) *wire.ReplicaState {
 	if found.state != nil {
 		return found.state
 	}
-	*s.borrowed = stateBlock{}
+	s.borrowed.resetForReuse()
 	state := c.nodes.decodeInto(s.borrowed, c.getCompactState(found))
 	c.applyMark(found, state)
 	return state

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"github.com/bivane/fabric/internal/format/prefetch"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/network/link"
 )
@@ -11,6 +12,8 @@ const (
 	// maxExchangeCallCount bounds what an exchange puts ahead of a link's other messages. At an RTT of
 	// 200 ms it allows 160,000 replicas a second. Each document that is written before its answer needs a survey.
 	maxExchangeCallCount = 16
+	// The recoveries of prefetchDistance candidates take longer than the cache miss for a key.
+	prefetchDistance = 8
 )
 
 // exchange asks one peer, in one pass, whether it has the fingerprints of the closed replicas that the two share.
@@ -75,6 +78,9 @@ func (e *exchange) sendBatch(asked []*candidate) {
 // handleMatches takes the answer for asked, which is nil if there is none.
 func (e *exchange) handleMatches(asked []*candidate, matches []wire.FingerprintMatch) {
 	for index, next := range asked {
+		if index+prefetchDistance < len(asked) {
+			prefetch.String(asked[index+prefetchDistance].key)
+		}
 		result := outcomeUnanswered
 		if matches != nil {
 			result = getOutcome(matches[index])
