@@ -100,6 +100,8 @@ A wrong guess was that the restarted node recovers within a second. Under this l
 
 ## What stands in the way
 
+This section is of release 0.4.0. [Release 0.4.1](#release-041) has the changes since.
+
 The steady rate is 23,000 documents a second, with loops that are 89, 73 and 94% busy. The start and the surveys cost another 1.3 s. These figures are of 64098028. So the limit is about 180,000 replicas, and less on a slower processor.
 
 | part of Warsaw's loop, 38 µs a document | share | what could remove it |
@@ -138,3 +140,57 @@ on a busier machine. The goal is 10 ms. Counting ordinary closed replicas by pla
 
 One run of `stored-documents` at ffe18a9b on 32 quiet cores, with `--disk emulated`, had 36 nodes and 300,000 closed documents, and no violation. All 131,401 affected documents were writable 4.5 s after the heal, which is 29,000 a second.
 Typists whom the fault did not hit had a p99 of 28.1 ms, against 23 to 26 ms for all typists in each second before it. That of all typists was 190 to 260 ms during the writes after the heal, and up to 46 ms during repairs and returns.
+
+## Release 0.4.1
+
+All figures here are from a shared machine with a load average of 90 to 160 on 32 cores, so only alternating runs compare, and they vary by 30%.
+
+**Did the release's fixes cost anything?** Profiles of the scenario with 0.4.0 and with 36f8708e differ in two places. The scan for deletions before cluster version 5 began 5 s after each failover of a
+home shard, and took 1.8% of the loops. It now waits for up to a minute while requests do. The accounting of loaded bytes takes 0.2%, and stays. Fences and attempts do not show.
+
+A driver repeated the scenario's restart on stored disks with 80,000 documents, on four cores, three times for each build in turn:
+
+| build | µs of CPU time for a document on all three nodes | the same over the driver's own | last write |
+|---|---|---|---|
+| 36f8708e | 259, 262, 247 | 7.2, 7.7, 7.0 | 8.2, 9.7, 7.6 s |
+| The changes below, without the parse error and the reused buffers | 192, 192, 191 | 6.5, 6.6, 6.5 | 7.5, 7.4, 6.7 s |
+
+So the gain is between a tenth and a quarter, because the driver's own time fell too. The noise hides any single change, so each one's gain is a share of the loops in single profiles.
+
+| change | share before and after |
+|---|---|
+| Prefetching the replicas and catalog entries of 32 messages, closes or checks at a time | Raft messages 25.7% and 21.0%, with the next row; early closes 9.1% and 5.9%; checks of stalled members 3.7% and 1.2% |
+| Members share the block of their state, and a message to a closed replica borrows one block | A lookup has 2 allocations instead of 5, and a borrowed one none. The blocks were 12% of the allocated bytes |
+| A closed follower votes for its last owner and takes the term's first edit without a load | Loads, evictions and their deferred writes were 7%, and the closed vote and its append are about as much of the smaller total. It saves 2 KB of garbage for each election, and its own gain was not measured |
+| Above 2,000 writers a second, none subscribes at once. Before, 200 a second did | Local deliveries 2.5% and 1.0%, and their reads of the store 1 to 2% and under 0.7% |
+| The scan for early deletions yields | 1.8% and none |
+| The heap profile samples every 4 MiB instead of 512 KiB | 1.1% before |
+| A Yjs parse error is formatted on demand | The parse took 1.1% before, and was not measured again |
+| The start: a faster pass over stored states, nodes found by pointer, a sort on two processors, reused buffers | The catalog of 200,000 replicas took a median of 983 and 734 ms in five alternating runs |
+
+**The closed vote is no new rule.** `VoteWithoutCore` covers a subset of the cases in which a `Core` grants its vote, and a seeded test compares the two. The vote is stored and synced as before. The follower starts no
+timer for the candidate, so a request that arrives meanwhile loads it and waits for the expected owner, as it does for any closed group.
+
+**Prefetching** needs ten lines of assembly for each architecture, because Go does not export the instruction. It costs 0.5% of a node's CPU time in profiles of ordinary editing on many hosts, before what it saves there.
+
+| rejected | why |
+|---|---|
+| `MADV_POPULATE_WRITE` on the heap's next 32 MiB, from another goroutine | The first touch of a huge page takes up to 5 ms in a virtual machine, and page faults fell from 7% of the loops to nearly none. But the last write came after 4.9 and 4.6 s instead of 4.2 and 4.3 s on 12 cores. The calls may hold one of the two processors; that was not traced |
+| One allocation for a received message and its Raft body | Counted, not built: 0.3% |
+| A filter for the home shard's lookups of new names, which are 9% of the CPU time of the node that bounds a large load | Not built. The creation reads the same blocks afterwards, so much of the cost would only move |
+
+A wrong guess was that a restarted node with 800,000 replicas needs 47 s of CPU-bound recovery. In the run that showed this, another voter's site was paused for 20 s of that time, and surveys took an eighth of the node's CPU time.
+Its neighbours were ready in 7 s.
+
+The scenario itself ran once for each build, on 12 cores of that machine, with `perf` for the first two:
+
+| build | last write |
+|---|---|
+| 0.4.0, which takes 10.7 s on a quiet host | 17.2 s |
+| 36f8708e | 14.3 s |
+| All but the reused buffers of the start | 12.2 s |
+
+Those runs were interrupted before their verification, and **do not show whether P5 holds on a quiet host**. In the last one the rate rose from 7,000 a second to about 20,000 within 4 s, so the start and the surveys cost about 1.7 s.
+What remains in the loops is flat: allocation 16%, of which page faults are a third; the memtable 7.5%; socket writes 5%; and a cold session for each answer 6%.
+
+`power-loss-stored --disk emulated` took 15.1, 17.3 and 9.5 s with 0.4.0, and 11.2, 9.2 and 19.6 s with the driver's second build, alternating on four cores. That is too noisy to show a regression or a gain.
