@@ -45,6 +45,8 @@ Decoding was half of the audit's time at full size, so the second row saves abou
 A replica has no class while it is loaded, recovering, moving, deleted or restored, and a finding or a lag report about its key makes the census assess it alone. So does every unavailable group, which is listed by name.
 The catalog now keeps the boots of its replicas' allocations, which the census used to collect. It forgets none until the next start, and the audit needs only an upper bound.
 
+A temporary build assessed every replica, and compared it with the previous one of its class. The tests of status, drains and repairs gave 143,000 comparisons and no difference.
+
 Pacing the scans was rejected without a run: a status already took over 10 s on the largest nodes.
 
 ## Wrong guesses
