@@ -4357,7 +4357,7 @@ type Pong struct {
 	// Until its next Pong, the client may ping after this much silence although it awaits nothing. 0 means 10 s.
 	KeepaliveMs uint32 `protobuf:"varint,2,opt,name=keepalive_ms,json=keepaliveMs,proto3" json:"keepalive_ms,omitempty"`
 	// About the time that another site needs to take over all clients of this node. After losing the connection, a client that has
-	// sent or received no edit for 10 s waits a random part of it, and any other that awaits no answer a sixteenth as long.
+	// sent or received no edit for 10 s waits a random part of it, and any other that awaits no answer proportionally less.
 	// It is absent at a node with few clients.
 	ReconnectSpreadMs *uint32 `protobuf:"varint,3,opt,name=reconnect_spread_ms,json=reconnectSpreadMs,proto3,oneof" json:"reconnect_spread_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields

@@ -836,7 +836,7 @@ export interface Pong {
   keepaliveMs: number;
   /**
    * About the time that another site needs to take over all clients of this node. After losing the connection, a client that has
-   * sent or received no edit for 10 s waits a random part of it, and any other that awaits no answer a sixteenth as long.
+   * sent or received no edit for 10 s waits a random part of it, and any other that awaits no answer proportionally less.
    * It is absent at a node with few clients.
    */
   reconnectSpreadMs?: number | undefined;
