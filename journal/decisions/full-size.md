@@ -12,6 +12,7 @@ One 32-core machine carries about a twentieth of the workday with its clients, a
 5. **Both days again, on the release candidate,** and on the 96 of 120 hosts with the least steal in a short trial: did the fixes hold, and what remains without the worst hosts?
 6. **The busiest region beyond its known load,** for 0.4.1: what breaks when a node with 800,000 replicas is wiped under the peak, and at two and four times the edit rate? One machine cannot hold its 2.5 million documents beside 94,000 connections. Each run needs 14 to 20 hosts.
 7. **Both days on 0.4.1,** with the layout of question 5: was it the tenant limiter that broke P5, and where does the time go once writes rank above repairs?
+8. **Why did three documents between Newark and an archiver stall for 30 s in that workday?** The 16 sites around that archiver, at their true density and with their backfill, need 10 hosts.
 
 ## Where the time goes
 
