@@ -101,13 +101,14 @@ func (d *deletionUpload) spoolChanges() {
 	started := &upload{
 		Task:     duty.Task{Replica: d.replica, Split: d.split, Previous: cmp.Or(run.mark, previous)},
 		uploader: d.Uploader, archivers: archivers, archiveID: archivers.getArchiveID(), term: d.term, isSpooled: true,
+		runningCount: &d.runningAwaitedCount,
 		done: func(mark *wire.DutyMark) {
 			run.mark, run.isRunning = cmp.Or(mark, run.mark), false
 			d.handleUpload(mark)
 		},
 	}
 	run.isRunning = true
-	d.runningCount++
+	d.runningAwaitedCount++
 	started.scheduleStep(started.start)
 }
 

@@ -14,6 +14,8 @@ const (
 	maxWriteCount, maxQueryCount = 512, 16
 	// Backfill is refused while maxBackfillWriteCount writes of any kind are in progress.
 	maxBackfillWriteCount = 128
+	// Only writes that requests wait for may exceed maxWriteCount, up to maxAwaitedWriteCount.
+	maxAwaitedWriteCount = maxWriteCount + 128
 	// callBytes estimates the memory of a request to the store, and queryBytes that of the objects of a query.
 	callBytes, queryBytes = 32 << 10, 4 << 20
 )
@@ -39,6 +41,8 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 	slots, maxCount, class, sizeBytes := &s.writeSlots, maxWriteCount, admission.Background, callBytes+2*call.SizeVT()
 	if call.Query != nil {
 		slots, maxCount, class, sizeBytes = &s.querySlots, maxQueryCount, admission.Read, queryBytes
+	} else if call.IsAwaited {
+		maxCount, class = maxAwaitedWriteCount, admission.Read
 	} else if call.IsBackfill {
 		maxCount = maxBackfillWriteCount
 	}

@@ -22,6 +22,7 @@ const (
 	maxObjectBytes     = 1 << 20
 	entryOverheadBytes = 128
 	// maxUploadCount bounds the documents whose uploads are in progress. Backfill starts only below maxBackfillCount.
+	// Uploads that requests wait for have maxUploadCount slots of their own.
 	maxUploadCount, maxBackfillCount = 32, 8
 	stepCost                         = 100 * time.Microsecond
 	// The log after the snapshot is uploaded again after minRewriteCount segments and one for each rewriteBytes of the
@@ -38,8 +39,9 @@ type Uploader struct {
 	// minRewriteCount is Config.MinRewriteCount.
 	minRewriteCount uint64
 
-	waiting, waitingBackfill []waitingUpload
-	runningCount             int
+	// An upload joins waitingAwaited without leaving its first queue.
+	waiting, waitingBackfill, waitingAwaited []*waitingUpload
+	runningCount, runningAwaitedCount        int
 	// holdCounts has the number of deletions for which each replica refuses changes.
 	holdCounts map[*replication.Replica]int
 	// spoolRuns has an element only for replicas in holdCounts.
@@ -51,6 +53,7 @@ type waitingUpload struct {
 	task      duty.SuspendedTask
 	archiveID uint64
 	done      func(*wire.DutyMark)
+	isStarted bool
 }
 
 // GetPolicy implements duty.Worker.
@@ -68,31 +71,43 @@ func (u *Uploader) getArchivers(replica *replication.Replica) *archiverSet {
 
 // Run implements duty.Worker.
 func (u *Uploader) Run(task duty.Task, done func(*wire.DutyMark)) {
-	next := waitingUpload{task.Suspend(), u.getArchivers(task.Replica).getArchiveID(), done}
+	next := &waitingUpload{task: task.Suspend(), archiveID: u.getArchivers(task.Replica).getArchiveID(), done: done}
 	if task.IsBackfill {
 		u.waitingBackfill = append(u.waitingBackfill, next)
 	} else {
 		u.waiting = append(u.waiting, next)
 	}
+	task.NotifyWhenAwaited(func() {
+		u.waitingAwaited = append(u.waitingAwaited, next)
+		u.startWaiting()
+	})
 	u.startWaiting()
 }
 
 func (u *Uploader) startWaiting() {
-	u.startUploads(&u.waiting, maxUploadCount)
-	u.startUploads(&u.waitingBackfill, maxBackfillCount)
+	u.startUploads(&u.waitingAwaited, &u.runningAwaitedCount, maxUploadCount)
+	u.startUploads(&u.waiting, &u.runningCount, maxUploadCount)
+	u.startUploads(&u.waitingBackfill, &u.runningCount, maxBackfillCount)
 }
 
-func (u *Uploader) startUploads(queue *[]waitingUpload, maxRunningCount int) {
-	for u.runningCount < maxRunningCount && len(*queue) > 0 {
+func (u *Uploader) startUploads(queue *[]*waitingUpload, runningCount *int, maxRunningCount int) {
+	for *runningCount < maxRunningCount && len(*queue) > 0 {
 		next := (*queue)[0]
-		(*queue)[0], *queue = waitingUpload{}, (*queue)[1:]
+		(*queue)[0], *queue = nil, (*queue)[1:]
+		if next.isStarted {
+			continue
+		}
+		next.isStarted = true
 		task, isOwned := next.task.Resume()
 		if !isOwned {
 			u.env.Clock.Schedule(0, func() { next.done(nil) })
 			continue
 		}
-		u.runningCount++
-		started := &upload{Task: task, uploader: u, archivers: u.getArchivers(task.Replica), archiveID: next.archiveID, term: task.Replica.Term(), done: next.done}
+		*runningCount++
+		started := &upload{
+			Task: task, uploader: u, archivers: u.getArchivers(task.Replica), archiveID: next.archiveID, term: task.Replica.Term(),
+			runningCount: runningCount, done: next.done,
+		}
 		started.scheduleStep(started.start)
 	}
 }
@@ -131,7 +146,9 @@ type upload struct {
 	uploader        *Uploader
 	archivers       *archiverSet
 	archiveID, term uint64
-	done            func(*wire.DutyMark)
+	// runningCount is the count of the uploader that includes this upload.
+	runningCount *int
+	done         func(*wire.DutyMark)
 	// isSpooled sends the objects to the spools of the document's nodes instead of an archiver.
 	isSpooled bool
 
@@ -144,9 +161,14 @@ type upload struct {
 	mark *wire.DutyMark
 }
 
-// scheduleStep runs step at the pace of background work, if the task can still succeed.
+// scheduleStep runs step at the pace of background work, or of reads if a request waits for it, as for every spooled upload.
+// It ends a task that can no longer succeed.
 func (p *upload) scheduleStep(step func()) {
-	p.uploader.env.Admission.Defer(admission.Background, stepCost, func() {
+	class := admission.Background
+	if p.isSpooled || p.IsAwaited() {
+		class, p.IsBackfill = admission.Read, false
+	}
+	p.uploader.env.Admission.Defer(class, stepCost, func() {
 		historyID, _ := p.Replica.History()
 		isCurrent := p.Replica.IsOwner() && p.Replica.Term() == p.term && (p.historyID == 0 || p.historyID == historyID) && !p.Split.IsRestoring()
 		isRefused := p.archivers.isDown && !p.isSpooled || p.IsBackfill && p.archivers.refusesBackfill()
@@ -160,7 +182,7 @@ func (p *upload) finish(mark *wire.DutyMark) {
 	if p.export != nil {
 		p.export.Close()
 	}
-	p.uploader.runningCount--
+	*p.runningCount--
 	p.uploader.startWaiting()
 	p.done(mark)
 }
@@ -179,6 +201,7 @@ func (p *upload) sendObject(call *wire.ArchiveCall, next func()) {
 	}
 	// A large document would never finish if any of its objects could be refused.
 	call.ArchiveId, call.IsBackfill, p.IsBackfill = p.archiveID, p.IsBackfill, false
+	call.IsAwaited = p.IsAwaited()
 	p.archivers.uploadObject(call, handleResult)
 }
 

@@ -40,6 +40,9 @@ type dutyState struct {
 	pendingSince, retryAt time.Duration
 	// waiters need a task that starts after their arrival.
 	waiters []func(*wire.DutyMark)
+	// isAwaited is set while the running task has waiters, or precedes the task of waiters. notifyAwaited is nil outside a task.
+	isAwaited     bool
+	notifyAwaited func()
 }
 
 // ownedDocument runs the duties of one ownership. It implements document.Observer.
@@ -174,7 +177,7 @@ func (d *ownedDocument) startDueTasks() {
 func (d *ownedDocument) startTask(duty wire.Duty, worker Worker) {
 	state, policy, isBackfill := &d.duties[duty], worker.GetPolicy(d.residency), d.isBackfill(duty)
 	waiters, startedAt, reference := state.waiters, d.scheduler.env.Clock.Now(), d.reference
-	state.phase, state.waiters = phaseRunning, nil
+	state.phase, state.waiters, state.isAwaited = phaseRunning, nil, len(waiters) > 0
 	finish := func(mark *wire.DutyMark) {
 		if owned := reference.document; owned != nil {
 			owned.finishTask(&owned.duties[duty], mark, startedAt)
@@ -185,11 +188,12 @@ func (d *ownedDocument) startTask(duty wire.Duty, worker Worker) {
 		finish(nil)
 		return
 	}
-	worker.Run(Task{Replica: d.replica, Split: d.split, Previous: state.mark, IsClosing: d.isClosing, IsBackfill: isBackfill, reference: reference}, finish)
+	worker.Run(Task{Replica: d.replica, Split: d.split, Previous: state.mark, IsClosing: d.isClosing, IsBackfill: isBackfill, duty: duty, reference: reference}, finish)
 }
 
 func (d *ownedDocument) finishTask(state *dutyState, mark *wire.DutyMark, startedAt time.Duration) {
 	now := d.scheduler.env.Clock.Now()
+	state.isAwaited, state.notifyAwaited = false, nil
 	if mark == nil {
 		state.phase, state.retryAt = phaseFailed, now+retryDelay
 		d.timer.RunWithin(retryDelay)
@@ -238,6 +242,11 @@ func (d *ownedDocument) runNow(duty wire.Duty, done func(*wire.DutyMark)) {
 	default:
 		state.waiters = append(state.waiters, done)
 		d.replica.MarkBusy(timeouts.Request)
+		state.isAwaited = state.phase == phaseRunning
+		if notify := state.notifyAwaited; notify != nil {
+			state.notifyAwaited = nil
+			notify()
+		}
 		d.HandleChange()
 	}
 }

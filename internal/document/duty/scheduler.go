@@ -68,7 +68,23 @@ type Task struct {
 	IsClosing bool
 	// IsBackfill is set if the task has no deadline left to meet, and so yields to all others.
 	IsBackfill bool
+	duty       wire.Duty
 	reference  *documentReference
+}
+
+// IsAwaited reports whether a caller of RunNow waits for the task. Its worker then ranks it as a request.
+func (t Task) IsAwaited() bool {
+	owned := t.reference.document
+	return owned != nil && owned.duties[t.duty].isAwaited
+}
+
+// NotifyWhenAwaited calls notify once if the task is awaited, now or before its end.
+func (t Task) NotifyWhenAwaited(notify func()) {
+	if t.IsAwaited() {
+		notify()
+	} else {
+		t.reference.document.duties[t.duty].notifyAwaited = notify
+	}
 }
 
 // SuspendedTask is a Task that waits in a queue. It does not keep the replica in memory once that is unloaded.

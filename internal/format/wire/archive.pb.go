@@ -451,6 +451,8 @@ type ArchiveCall struct {
 	IsSpooled bool `protobuf:"varint,600,opt,name=is_spooled,json=isSpooled,proto3" json:"is_spooled,omitempty"`
 	// The archiver refuses such an upload first.
 	IsBackfill bool `protobuf:"varint,7,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
+	// A deletion or a read of the history waits for the upload, so the archiver refuses it last.
+	IsAwaited bool `protobuf:"varint,9,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
 	// Request.tenant, for a query.
 	Tenant        uint32 `protobuf:"fixed32,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -539,6 +541,13 @@ func (x *ArchiveCall) GetIsSpooled() bool {
 func (x *ArchiveCall) GetIsBackfill() bool {
 	if x != nil {
 		return x.IsBackfill
+	}
+	return false
+}
+
+func (x *ArchiveCall) GetIsAwaited() bool {
+	if x != nil {
+		return x.IsAwaited
 	}
 	return false
 }
@@ -703,7 +712,7 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x126\n" +
 	"\tancestors\x18\a \x03(\v2\x18.bivane.wire.v1.AncestorR\tancestors\x12\x1d\n" +
 	"\n" +
-	"owner_term\x18\b \x01(\x04R\townerTerm\"\xdf\x02\n" +
+	"owner_term\x18\b \x01(\x04R\townerTerm\"\xfe\x02\n" +
 	"\vArchiveCall\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +
@@ -716,7 +725,9 @@ const file_bivane_wire_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"is_spooled\x18\xd8\x04 \x01(\bR\tisSpooled\x12\x1f\n" +
 	"\vis_backfill\x18\a \x01(\bR\n" +
-	"isBackfill\x12\x16\n" +
+	"isBackfill\x12\x1d\n" +
+	"\n" +
+	"is_awaited\x18\t \x01(\bR\tisAwaited\x12\x16\n" +
 	"\x06tenant\x18\b \x01(\aR\x06tenant\"\x88\x01\n" +
 	"\fHistoryQuery\x12/\n" +
 	"\x04read\x18\x01 \x01(\v2\x1b.bivane.wire.v1.HistoryReadR\x04read\x12/\n" +

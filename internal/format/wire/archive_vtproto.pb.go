@@ -152,6 +152,7 @@ func (m *ArchiveCall) CloneVT() *ArchiveCall {
 	r.ArchiveId = m.ArchiveId
 	r.IsSpooled = m.IsSpooled
 	r.IsBackfill = m.IsBackfill
+	r.IsAwaited = m.IsAwaited
 	r.Tenant = m.Tenant
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -551,6 +552,16 @@ func (m *ArchiveCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.IsAwaited {
+		i--
+		if m.IsAwaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Tenant != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Tenant))
@@ -891,6 +902,9 @@ func (m *ArchiveCall) SizeVT() (n int) {
 	}
 	if m.Tenant != 0 {
 		n += 5
+	}
+	if m.IsAwaited {
+		n += 2
 	}
 	if m.IsSpooled {
 		n += 3
@@ -1993,6 +2007,26 @@ func (m *ArchiveCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tenant = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAwaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAwaited = bool(v != 0)
 		case 600:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsSpooled", wireType)

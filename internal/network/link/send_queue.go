@@ -57,6 +57,9 @@ func classifyMessage(message *wire.Message) admission.Class {
 	case *wire.Message_ContentChunk, *wire.Message_ArchiveResult, *wire.Message_BroadcastRelay:
 		return admission.Read
 	case *wire.Message_ArchiveCall:
+		if body.ArchiveCall.IsAwaited {
+			return admission.Read
+		}
 		return admission.Background
 	case *wire.Message_Chunk:
 		return admission.Move

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/archive/history"
 	"github.com/bivane/fabric/internal/archive/object"
 	"github.com/bivane/fabric/internal/format/disk"
@@ -31,17 +32,22 @@ func (c *cluster) submitUntilFinal(node *world.Node, id string, build func() *wi
 	})
 }
 
+// listLowerHalfIDs returns count IDs in the lower half of the ring, which a site's first node owns.
+func listLowerHalfIDs(count int) (ids []string) {
+	for index := 0; len(ids) < count; index++ {
+		if id := fmt.Sprint(index); location.Position(location.DocumentKey(id)) < 1<<63 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 func TestConcurrentDeletionsWaitForASlowArchive(t *testing.T) {
 	const documentCount = 200
 	c, edit := newSlowlyArchivingCluster(t), strings.Repeat("a", 200_000)
-	gateway := c.getSiteNodes(0)[0]
-	var ids []string
-	for index := 0; len(ids) < documentCount; index++ {
-		// The site's first node owns the documents in the lower half of the ring.
-		if id := fmt.Sprint(index); location.Position(location.DocumentKey(id)) < 1<<63 {
-			ids = append(ids, id)
-			require.Nil(t, c.Submit(gateway, id, newAppendRequest(newAppend(1, edit))).Error)
-		}
+	gateway, ids := c.getSiteNodes(0)[0], listLowerHalfIDs(documentCount)
+	for _, id := range ids {
+		require.Nil(t, c.Submit(gateway, id, newAppendRequest(newAppend(1, edit))).Error)
 	}
 	beforeMs, deletedCount := c.markTime(), 0
 	c.Objects.Faults = world.ObjectFaults{Slow: 1, MaxDelay: 3 * time.Second}
@@ -58,6 +64,26 @@ func TestConcurrentDeletionsWaitForASlowArchive(t *testing.T) {
 		_, err = listing.ReadState(beforeMs)
 		require.NoError(t, err, id)
 	}
+}
+
+func TestDeletionDoesNotWaitForTheUploadsOfOtherDocuments(t *testing.T) {
+	const documentCount = 1000
+	t.Parallel()
+	config := archive.Config{Interval: 10 * time.Second, HistoryRetention: longRetention, DeletedRetention: longRetention}
+	c := startSites(&cluster{t: t, archiveConfig: config}, 2*sitesPerArea, farRTT)
+	gateway, ids, acknowledgedCount := c.getSiteNodes(0)[0], listLowerHalfIDs(documentCount+1), 0
+	gateway.Do(func() {
+		for _, id := range ids[:documentCount] {
+			c.submitUntilFinal(gateway, id, func() *wire.Request { return newAppendRequest(newAppend(1, "a")) }, func(*wire.Response) { acknowledgedCount++ })
+		}
+	})
+	require.True(t, c.RunUntil(config.Interval, func() bool { return acknowledgedCount == documentCount }))
+	// The uploads become due together, and take about 30 s.
+	c.Objects.Faults = world.ObjectFaults{Slow: 1, MaxDelay: 2 * time.Second}
+	c.RunFor(config.Interval)
+	require.Nil(t, c.Submit(gateway, ids[documentCount-1], newDeleteRequest()).Error, "a document whose upload is queued")
+	require.Nil(t, c.Submit(gateway, ids[documentCount], newAppendRequest(newAppend(1, "a"))).Error)
+	require.Nil(t, c.Submit(gateway, ids[documentCount], newDeleteRequest()).Error, "a document whose upload is not due")
 }
 
 func TestDeletionOfABusyDocumentArchivesEveryAcknowledgedEdit(t *testing.T) {
