@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
 	"github.com/bivane/fabric/internal/host/admission"
 )
@@ -36,8 +37,9 @@ type bulkState struct {
 type bulkChannel struct {
 	peer *Peer
 	// connection is the one on which this end sends, or nil. Every message in the peer's queues is for it.
-	connection  *connection
-	windowBytes int
+	connection *connection
+	// windowBytes assumes a fast link until a transfer has been slow, and measuredWindowBytes a slow one until a transfer has been fast.
+	windowBytes, measuredWindowBytes int
 	// failedDialCount counts the connections that have ended before their handshake.
 	failedDialCount int
 }
@@ -100,13 +102,17 @@ func (b *bulkChannel) borrowControl(sizeBytes int) bool {
 }
 
 // hasWindow lets the classes that edits wait for exceed the window, so that they need not wait for an acknowledgement.
-func (b *bulkChannel) hasWindow(class admission.Class) bool {
-	backlogBytes := b.connection.getBacklogBytes()
+// An upload gets only the measured window.
+func (b *bulkChannel) hasWindow(class admission.Class, next *wire.Message) bool {
+	backlogBytes, windowBytes := b.connection.getBacklogBytes(), b.windowBytes
 	if class <= admission.Edit {
-		return backlogBytes < b.windowBytes+fullQueueBytes
+		return backlogBytes < windowBytes+fullQueueBytes
+	}
+	if isUpload(next) {
+		windowBytes = b.measuredWindowBytes
 	}
 	uplink := &b.peer.manager.uplink
-	return backlogBytes < b.windowBytes && (uplink.excessBytes <= 0 || !uplink.isUsedBy(b.peer))
+	return backlogBytes < windowBytes && (uplink.excessBytes <= 0 || !uplink.isUsedBy(b.peer))
 }
 
 // observeTransfer takes the time in which backlogBytes were delivered. A short one is only a
@@ -115,8 +121,12 @@ func (b *bulkChannel) observeTransfer(backlogBytes int, elapsed time.Duration) {
 	rtt, _ := b.peer.RTT()
 	duration := 2*rtt + windowMargin
 	windowBytes := int(float64(backlogBytes) * float64(duration) / float64(max(elapsed, time.Millisecond)))
-	if windowBytes > b.windowBytes || elapsed > duration && backlogBytes > minWindowBytes {
-		b.windowBytes = min(max(windowBytes, minWindowBytes), maxWindowBytes)
+	windowBytes = min(max(windowBytes, minWindowBytes), maxWindowBytes)
+	if elapsed > duration && backlogBytes > minWindowBytes {
+		b.windowBytes, b.measuredWindowBytes = windowBytes, windowBytes
+	} else {
+		// The first frames of an incast are fast, so the measured window grows to at most twice what was delivered.
+		b.windowBytes, b.measuredWindowBytes = max(b.windowBytes, windowBytes), max(b.measuredWindowBytes, min(windowBytes, 2*backlogBytes))
 	}
 }
 
@@ -128,7 +138,7 @@ func (b *bulkChannel) addQueues() {
 	}
 }
 
-// sweepConnection asks for a missing acknowledgement, and lets an idle connection forget that it was slow.
+// sweepConnection asks for a missing acknowledgement, and lets an idle connection forget that it was slow or fast.
 func (b *bulkChannel) sweepConnection() {
 	c := b.connection
 	if c == nil {
@@ -137,6 +147,7 @@ func (b *bulkChannel) sweepConnection() {
 	c.deleteFinishedStreams()
 	if !c.hasUnacknowledgedMessages() {
 		b.windowBytes = max(b.windowBytes, min(2*b.windowBytes, initialWindowBytes))
+		b.measuredWindowBytes = max(b.measuredWindowBytes/2, minWindowBytes)
 	} else if c.isEstablished() {
 		c.schedulePing()
 	}

@@ -41,7 +41,7 @@ func newPeer(m *Manager, node *wire.Node) *Peer {
 	p := &Peer{manager: m, node: node}
 	p.connections = connectionSet{peer: p}
 	p.dialler = peerDialler{peer: p, env: m.env}
-	p.bulk = bulkChannel{peer: p, windowBytes: initialWindowBytes}
+	p.bulk = bulkChannel{peer: p, windowBytes: initialWindowBytes, measuredWindowBytes: minWindowBytes}
 	p.boot = bootTracker{peer: p, env: m.env}
 	p.calls = callTable{peer: p, env: m.env, lastID: m.env.BootID >> (64 - callIDBits)}
 	p.losses = lossTracker{peer: p}

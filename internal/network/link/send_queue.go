@@ -68,6 +68,10 @@ func classifyMessage(message *wire.Message) admission.Class {
 	}
 }
 
+// isUpload reports whether a large message must assume a slow link. All nodes start their uploads together when an archiver
+// returns, so each has a small part of its downlink, and a full initial window would block the connection for over a minute.
+func isUpload(message *wire.Message) bool { return message.GetArchiveCall() != nil }
+
 // Send is Peer.Send in the class of q.
 func (q *SendQueue) Send(message *wire.Message) {
 	if message.CallId != 0 || message.ReplyTo != 0 {
@@ -143,7 +147,7 @@ func (q *SendQueue) enqueueMessage(message *wire.Message) *connection {
 	if stream := p.bulk.connection.findStream(message); stream != nil {
 		return p.queues[stream.class].pushMessage(message, sizeBytes)
 	}
-	if !q.isSmall(sizeBytes) && !p.bulk.borrowControl(sizeBytes) {
+	if !q.isSmall(sizeBytes) && (isUpload(message) || !p.bulk.borrowControl(sizeBytes)) {
 		return q.pushMessage(message, sizeBytes)
 	}
 	p.control.addToFrame(message, sizeBytes)
@@ -182,7 +186,7 @@ func (q *SendQueue) popMessage() queuedMessage {
 
 // canSend reports whether the queue has a message for which its connection has capacity.
 func (q *SendQueue) canSend() bool {
-	return len(q.messages) > 0 && q.peer.bulk.hasWindow(q.class)
+	return len(q.messages) > 0 && q.peer.bulk.hasWindow(q.class, q.messages[0].message)
 }
 
 // sendMessage moves the oldest message to its connection, and returns its size. It drops the request of a

@@ -101,6 +101,44 @@ func TestFreeUplinkDelaysNoDocument(t *testing.T) {
 	require.Greater(t, *deliveredBytes, 2<<20)
 }
 
+// startUploads sends count uploads of sizeBytes at once, and counts those that arrive.
+func startUploads(from, to *linkNode, count, sizeBytes int) (deliveredCount *int) {
+	deliveredCount = new(int)
+	call := &wire.ArchiveCall{Object: &wire.ArchiveObject{Entries: []*wire.Entry{{Data: make([]byte, sizeBytes)}}}}
+	from.Do(func() {
+		for range count {
+			from.getPeer(to).Call(&wire.Message{Body: &wire.Message_ArchiveCall{ArchiveCall: call}}, time.Hour, func(_ *wire.Message, err error) {
+				if err == nil {
+					*deliveredCount++
+				}
+			})
+		}
+	})
+	return deliveredCount
+}
+
+func TestUploadsToACrowdedArchiverDoNotBlockEdits(t *testing.T) {
+	// This is the part of a downlink of 200 Mbit/s that each of 500 nodes gets.
+	w := newConfiguredLinkWorld(t, world.Config{Seed: 1, BytesPerSecond: 50_000})
+	sender, archiver := w.nodes[0], w.nodes[1]
+	startUploads(sender, archiver, 200, 20_000)
+	for range 5 {
+		w.RunFor(2 * time.Second)
+		result := &callResult{}
+		sender.Do(func() {
+			sender.getPeer(archiver).Call(newMessage("", strings.Repeat(".", 20_000)), time.Minute, result.recordReply)
+		})
+		require.True(t, w.RunUntil(4*time.Second, result.isDone), "a large message of the class Control")
+		require.NoError(t, result.err)
+	}
+}
+
+func TestUploadsFillAFastLinkWithinRoundTrips(t *testing.T) {
+	w := newLinkWorld(t)
+	deliveredCount := startUploads(w.nodes[0], w.nodes[4], 400, chunkBytes)
+	require.True(t, w.RunUntil(12*farRTT, func() bool { return *deliveredCount == 400 }), "%d uploads arrived", *deliveredCount)
+}
+
 func TestLongerPathDoesNotThrottleTheUplinkForLong(t *testing.T) {
 	for seed := uint64(1); seed <= 16; seed++ {
 		require.NoError(t, newSeededLinkWorld(t, seed).checkRateOnLongerPaths(), "seed=%d", seed)

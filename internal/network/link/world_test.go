@@ -42,8 +42,12 @@ type linkNode struct {
 func newLinkWorld(t *testing.T) *linkWorld { return newSeededLinkWorld(t, 1) }
 
 func newSeededLinkWorld(t *testing.T, seed uint64) *linkWorld {
+	return newConfiguredLinkWorld(t, world.Config{Seed: seed})
+}
+
+func newConfiguredLinkWorld(t *testing.T, config world.Config) *linkWorld {
 	w := &linkWorld{t: t}
-	w.World = world.New(world.Config{Seed: seed, Jitter: 0.05, RTT: func(from, to *world.Node) time.Duration {
+	config.Jitter, config.RTT = 0.05, func(from, to *world.Node) time.Duration {
 		extraRTT := w.extraRTT
 		if w.maxJitter > 0 {
 			extraRTT += time.Duration(w.Random.Int64N(int64(w.maxJitter)))
@@ -52,7 +56,8 @@ func newSeededLinkWorld(t *testing.T, seed uint64) *linkWorld {
 			return nearRTT + extraRTT
 		}
 		return farRTT + extraRTT
-	}})
+	}
+	w.World = world.New(config)
 	t.Cleanup(w.Close)
 	for index := range 2 * nearNodeCount {
 		node, name := &linkNode{}, fmt.Sprint("node", index)
