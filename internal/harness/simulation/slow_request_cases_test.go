@@ -11,6 +11,7 @@ import (
 
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/testbed"
+	"github.com/bivane/fabric/internal/host/admission"
 )
 
 // slowRequestLog keeps the attributes of each line about a slow request.
@@ -125,4 +126,24 @@ func TestSlowRequestLogSeparatesTheShareWait(t *testing.T) {
 	testbed.ConnectTo(s.getNode("X")).Submit(s.id, request, func(*wire.Response) {})
 	s.runUntil(func() bool { return len(log.lines) > 0 })
 	require.Equal(t, []string{"700", "200"}, []string{log.lines[0]["share_queue_ms"], log.lines[0]["entry_queue_ms"]})
+}
+
+func TestSlowRequestLogHasTheShareWaitAtTheOwner(t *testing.T) {
+	const tenant, backlogCount, cost = 7, 200, 4 * time.Millisecond
+	s, log := newScriptWithSlowRequestLog(t)
+	owner := s.getNode("A")
+	owner.Do(func() {
+		controller := getFabric(owner).Operations().Env.Admission
+		for range backlogCount {
+			controller.AwaitShare(tenant, admission.Edit, cost, func() { controller.ChargeShare(tenant, cost) })
+		}
+	})
+	edits := &wire.Append{ClientId: "slow", FirstClientSeq: 1, Edits: [][]byte{[]byte("slow/1")}}
+	request := &wire.Request{Tenant: tenant, ElapsedMs: 500, Operation: &wire.Request_Append{Append: edits}}
+	testbed.ConnectTo(s.getNode("X")).Submit(s.id, request, func(*wire.Response) {})
+	s.runUntil(func() bool { return len(log.lines) > 0 })
+	shareWaitMs, err := strconv.Atoi(log.lines[0]["share_queue_ms"])
+	require.NoError(t, err)
+	require.Greater(t, shareWaitMs, backlogCount/2)
+	require.Equal(t, "0", log.lines[0]["owner_queue_ms"])
 }
