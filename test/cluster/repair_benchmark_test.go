@@ -53,6 +53,7 @@ func BenchmarkStoredRepair(b *testing.B) {
 func BenchmarkEmptiedRepair(b *testing.B) {
 	cluster, typist := startRepairCluster(b)
 	nodes := cluster.Nodes()
+	b.ReportMetric(float64(sumStatistics(b, nodes[:1]).StoredReplicas), "lost-replicas")
 	require.NoError(b, nodes[0].Kill())
 	require.NoError(b, nodes[0].WipeDisk())
 	require.NoError(b, nodes[0].Start())
