@@ -69,8 +69,6 @@ type Repairer struct {
 	Dependencies
 	reviewTimer *host.Timer
 	queue       queue
-	// earlyRepairs limits the repairs of voters that may still return.
-	earlyRepairs earlyRepairLimiter
 	// queuedKinds has the keys of the loaded groups whose repair waits in queue. A job keeps no replica loaded. If its
 	// replica is unloaded first, the sweep or the comparison that finds closed groups has the repair again.
 	queuedKinds map[string]jobKind
@@ -98,7 +96,6 @@ type Repairer struct {
 func New(dependencies Dependencies) *Repairer {
 	r := &Repairer{Dependencies: dependencies, queue: queue{scheduler: dependencies.Env.Admission, getSlotLimit: dependencies.Engine.GetSweepLoadLimit}}
 	r.queuedKinds, r.isElecting = map[string]jobKind{}, map[string]bool{}
-	r.earlyRepairs = newEarlyRepairLimiter()
 	r.reviewTimer = r.Env.Clock.NewTimer(r.reviewOwned)
 	r.closed = closedSweep{repairer: r, mover: &closedMover{repairer: r, handler: &r.closed, class: admission.Repair, cost: closedRepairCost}}
 	r.closed.sweep = r.Engine.Catalog().NewSweep(maxClosedMoveCount, &r.closed)
@@ -206,8 +203,6 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 	case !r.Migrator.CanMove(replica) && !r.shouldPreemptMove(replica):
 		// A move that is refused or obsolete ends without a change of the group.
 		r.reviewTimer.RunWithin(reviewInterval)
-	case !r.admitRepair(replica):
-		r.reviewTimer.RunWithin(reviewInterval)
 	case replica.IsPinned():
 		r.queueRepair(replica.Key(), jobRepair)
 	case r.queue.countWaiting(jobIdleRepair) < maxQueuedCount:
@@ -219,7 +214,6 @@ func (r *Repairer) HandleOwnerChange(replica *replication.Replica) {
 
 // HandleEdits promotes the queued background repair of an owned document, which may be unable to commit until it is repaired.
 func (r *Repairer) HandleEdits(replica *replication.Replica) {
-	r.earlyRepairs.countAppend(r.Env.Clock)
 	if kind, isQueued := r.queuedKinds[replica.Key()]; isQueued && kind == jobIdleRepair && r.queue.countWaiting(jobRepair) < maxQueuedCount {
 		r.queueRepair(replica.Key(), jobRepair)
 	}
