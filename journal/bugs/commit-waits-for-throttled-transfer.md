@@ -14,3 +14,5 @@ must leave the owner first, which takes 15 s at the default 134 Mbit/s in any or
 The edits of other documents do not depend on the limit, because the uplink paces large messages and sends small ones first. A document that only a repair has opened keeps the limit.
 
 **Tests.** `TestDocumentIsWritableWhileBothFollowersAwaitATransfer` and `TestOnlyOneTransferOfAGroupExceedsTheRateLimit`.
+
+**Still open.** With real nodes on loopback and four busy cores, the 8 documents were writable after 3.9 and 6.9 s, and with 0.4.0 after 3.4 s (single runs). On an uplink of 512 KiB/s, a snapshot of 8 MiB takes 27 s in the simulator, and one copy needs 16.

@@ -88,7 +88,7 @@ func (c *closedSweep) VisitReplica(key string, state *wire.ReplicaState, done fu
 		c.idleCount++
 		done()
 	case c.findWaitingOwner(key) != nil:
-		// The owner queues its own repair. If it is idle, a batch of the next pass takes a quarter of that CPU time.
+		// The owner queues its own repair. If it is idle, a batch of the next pass takes less CPU time.
 		c.mover.deferStep(closeCost, func() {
 			if owner := c.findWaitingOwner(key); owner != nil && !owner.CloseIfIdle() {
 				c.idleCount++
