@@ -1,6 +1,7 @@
 package copying
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/bivane/fabric/client/protocol"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/format/yjs"
+	"github.com/bivane/fabric/internal/gateway/capacity"
 	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/serving/service"
 )
@@ -33,8 +35,12 @@ func (c *operation) extendTarget(ctx context.Context) *protocol.Error {
 	if failure := memory.WaitToResize(ctx, memory.GetSizeBytes()+copied.GetCost().GetEncodingBytes()+present.GetCost().GetEncodingBytes()); failure != nil {
 		return failure
 	}
-	if !isCopyValid || !isSourceValid || present.IsChangedBy(yjs.ParseValidUpdate(copied.EncodeDifference(nil))) {
-		return protocol.NewError(protocol.CodeAlreadyExists, "the document was copied earlier, and at seq %d is no earlier Yjs state of its source", target.seq)
+	conflict := protocol.NewError(protocol.CodeAlreadyExists, "the document was copied earlier, and at seq %d is no earlier Yjs state of its source", target.seq)
+	if !isCopyValid || !isSourceValid {
+		return conflict
+	}
+	if state := yjs.ParseValidUpdate(copied.EncodeDifference(nil)); present.IsChangedBy(state) {
+		return cmp.Or(c.checkLaterSource(ctx, state, memory), conflict)
 	}
 	missing := copied.Subtract(yjs.ParseValidUpdate(present.EncodeDifference(copied.StateVector())))
 	// Another attempt may have finished the root, whose subdocuments must not get later edits.
@@ -52,4 +58,18 @@ func (c *operation) extendTarget(ctx context.Context) *protocol.Error {
 		return newBusyError()
 	}
 	return failure
+}
+
+// checkLaterSource returns a retryable error if the source has all of state by now, which a concurrent attempt has then copied.
+// This attempt cannot continue, because it has not listed the subdocuments of that state.
+func (c *operation) checkLaterSource(ctx context.Context, state *yjs.Update, memory *capacity.Reservation) *protocol.Error {
+	previousSeq := c.seq
+	if failure := c.readSource(ctx); failure != nil || c.seq == previousSeq {
+		return failure
+	}
+	later, _, failure := c.mergeContent(ctx, memory)
+	if failure != nil || later.IsChangedBy(state) {
+		return failure
+	}
+	return newBusyError()
 }

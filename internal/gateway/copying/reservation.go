@@ -62,7 +62,7 @@ func (c *operation) reserveTarget(ctx context.Context, restoreID uint64, source 
 			return nil, errAlreadyExists.CloneVT()
 		case !last.IsLastPart() && (last.RestoreId == reservationID || last.RestoreId == restoreID):
 			return last, nil
-		case last.IsLastPart() && (last.RestoreId == restoreID || proto.Equal(last.Source, source)):
+		case last.IsLastPart() && (last.RestoreId == restoreID || proto.Equal(last.Source, source)) && (c.root == nil || status.Seq == c.seq):
 			return nil, checkTargetSeq(c.seq, status.Seq)
 		case last.IsLastPart() && c.root != nil && c.hasSameSource(last) && status.Seq > 0:
 			return nil, c.extendTarget(ctx)

@@ -410,6 +410,35 @@ func TestCopyAfterRefusedOnesHasThePresentSubdocuments(t *testing.T) {
 	require.Equal(t, [][]byte{insertion, deletion}, [][]byte{edits[1].Data, edits[2].Data})
 }
 
+func TestCopyIsNotRefusedIfAConcurrentOneHasCopiedALaterStateOfASubdocument(t *testing.T) {
+	for name, hasEarlierCopy := range map[string]bool{"new copy": false, "extended copy": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.appendTo(sourceID, 1, encodeSubdocument(1, "page"))
+			c.appendTo(sourceID+"/page", 1, string(yjstest.EncodeInsertion(2, 0, "first")))
+			startCopyUntil := func(id string) *copyRun {
+				run := c.startCopy(copying.Request{})
+				for run.next.documentID != id || run.next.request.GetRestore() == nil {
+					run.runSteps(1)
+				}
+				return run
+			}
+			runs := []*copyRun{startCopyUntil(documentID + "/page")}
+			if hasEarlierCopy {
+				runs = append(runs, startCopyUntil(documentID))
+			}
+			c.appendTo(sourceID+"/page", 2, string(yjstest.EncodeInsertion(3, 0, "second")))
+			runs = append(runs, startCopyUntil(documentID))
+			require.Equal(t, protocol.CodeUnavailable, runs[0].finish())
+			require.Equal(t, "created", c.copyDocument())
+			for _, run := range runs[1:] {
+				require.Equal(t, "repeated", run.finish())
+			}
+			require.EqualValues(t, 2, c.readDocument(documentID+"/page").Page.Seq)
+		})
+	}
+}
+
 func TestCopyIsRefusedIfAnEarlierCopyOfASubdocumentCannotBeExtended(t *testing.T) {
 	for name, change := range map[string]func(*cluster){
 		"edited copy": func(c *cluster) {
