@@ -66,15 +66,38 @@ func TestChangeAboveTheEditLimitIsOneEditAndIsStoredOnce(t *testing.T) {
 	require.Equal(t, offline, stored[0].Data)
 }
 
+// delayedPageService delivers each page after delay, so that a room handles the head of its subscription alone.
+type delayedPageService struct {
+	service.Service
+	delay time.Duration
+}
+
+func (s delayedPageService) Open(options service.OpenOptions, listener service.Listener) service.Session {
+	return s.Service.Open(options, delayedPageListener{listener, s.delay})
+}
+
+type delayedPageListener struct {
+	service.Listener
+	delay time.Duration
+}
+
+func (l delayedPageListener) HandlePage(page *wire.Page) bool {
+	time.Sleep(l.delay)
+	return l.Listener.HandlePage(page)
+}
+
 func TestMemoryBudgetRefusesALargeDocument(t *testing.T) {
-	gate := capacitytest.NewLoop().Gate
-	f := startFixture(t, gateway.Config{Gate: gate})
-	f.postEdits(encodeInsertion(1, 0, strings.Repeat("x", 90_000)))
-	f.waitUntil("the append has released its memory", func() bool { return gate.GetReservedBytes(admission.Edit) == 0 })
-	gate.SetMemory(1<<30, 0)
-	gate.Reserve(admission.Read, gate.GetFreeBytes(admission.Read)-100_000)
-	f.dialClient().expectClose(1013, "overloaded")
-	f.waitForRelease()
+	for name, delay := range map[string]time.Duration{"immediate page": 0, "delayed page": 100 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			gate, writer := capacitytest.NewLoop().Gate, startFixture(t, gateway.Config{})
+			f := writer.startGateway(gateway.Config{Gate: gate, Service: delayedPageService{writer.service, delay}})
+			f.postEdits(encodeInsertion(1, 0, strings.Repeat("x", 90_000)))
+			gate.SetMemory(1<<30, 0)
+			gate.Reserve(admission.Read, gate.GetFreeBytes(admission.Read)-100_000)
+			f.dialClient().expectClose(1013, "overloaded")
+			f.waitForRelease()
+		})
+	}
 }
 
 func TestRefusedTokensAreTerminal(t *testing.T) {

@@ -156,7 +156,8 @@ func (r *room) processEvents(batch events) (interval time.Duration) {
 	if r.isCreated && r.subscription == nil {
 		r.openSubscription()
 	}
-	wasLoaded := r.head != nil && r.merged.Seq >= r.head.Seq
+	// The first page needs the budget, whether or not it is in the batch of the head. An admitted load may finish like a loaded room.
+	wasLoaded := r.isLoaded.Load() || r.head != nil && r.merged.Seq > 0
 	var refusal *protocol.Error
 	if batch.pageBytes > largeBatchBytes {
 		if refusal = r.reservePages(&batch); refusal != nil {

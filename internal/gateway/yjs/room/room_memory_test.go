@@ -31,21 +31,31 @@ func TestSmallRoomThatExceedsTheBudgetFreesItsHistory(t *testing.T) {
 
 const budgetBytes = 4 * unadmittedDivisor * maxUnadmittedBytes
 
-func TestRoomWhoseHeadArrivesAloneLoadsOnlyUpToMaxUnadmittedBytes(t *testing.T) {
-	for sizeBytes, isLoadExpected := range map[int]bool{maxUnadmittedBytes / 4: true, 2 * maxUnadmittedBytes: false} {
+func TestRoomOfAFullNodeFinishesOnlyAnAdmittedLoadUpToMaxUnadmittedBytes(t *testing.T) {
+	newPages := func(seq uint64, sizeBytes int) []*wire.Page {
+		edit := &wire.Edit{Seq: seq, Data: yjstest.EncodeInsertion(int(seq), 0, strings.Repeat("x", sizeBytes))}
+		return []*wire.Page{{Seq: seq, Edits: []*wire.Edit{edit}}}
+	}
+	for _, test := range []struct {
+		headSeq        uint64
+		sizeBytes      int
+		isLoadExpected bool
+	}{{1, maxUnadmittedBytes / 4, false}, {1, 2 * maxUnadmittedBytes, false}, {2, maxUnadmittedBytes / 4, true}, {2, 2 * maxUnadmittedBytes, false}} {
 		loop := capacitytest.NewLoop()
 		r := newRoom(newHandler(t, loop), "notes")
 		loop.SetMemory(budgetBytes, 0)
-		r.inbox.headSeq.Store(1)
+		r.inbox.headSeq.Store(test.headSeq)
 		r.processEvents(events{head: &wire.Page{}})
+		if test.headSeq > 1 {
+			r.processEvents(events{pages: newPages(1, 1)})
+		}
 		require.Nil(t, r.failure.Load())
 		require.False(t, r.isLoaded.Load())
-		loop.SetMemory(budgetBytes, budgetBytes)
-		edit := &wire.Edit{Seq: 1, Data: yjstest.EncodeInsertion(1, 0, strings.Repeat("x", sizeBytes))}
-		r.processEvents(events{pages: []*wire.Page{{Seq: 1, Edits: []*wire.Edit{edit}}}})
-		require.Equal(t, isLoadExpected, r.isLoaded.Load())
-		require.Equal(t, isLoadExpected, r.failure.Load() == nil)
-		require.Equal(t, isLoadExpected, len(lockedDocument{r}.StateVector()) > 0)
+		loop.SetMemory(budgetBytes, budgetBytes+r.memory.GetSizeBytes()) // The node is full even without the room.
+		r.processEvents(events{pages: newPages(test.headSeq, test.sizeBytes)})
+		require.Equal(t, test.isLoadExpected, r.isLoaded.Load(), "%+v", test)
+		require.Equal(t, test.isLoadExpected, r.failure.Load() == nil)
+		require.Equal(t, test.isLoadExpected, len(lockedDocument{r}.StateVector()) > 0)
 	}
 }
 
