@@ -2,6 +2,7 @@ package yjs_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"github.com/bivane/fabric/internal/format/yjs"
 	"github.com/bivane/fabric/internal/format/yjs/yjstest"
 	"github.com/bivane/fabric/internal/gateway"
+	"github.com/bivane/fabric/internal/harness/knownbug"
 )
 
 var (
@@ -60,4 +62,21 @@ func TestHocuspocusReplacementBehindAGapHasNoAckUntilItIsStored(t *testing.T) {
 	f.postEdits(lostPaste)
 	p.readUntil(p.encodeAck())
 	require.True(t, bytes.Contains(f.mergeStored(), []byte("new")))
+}
+
+// journal/bugs/cache-gap-stores-half-of-a-change.md
+func TestOfflineDeletionNextToAReplacementBehindAGapIsStored(t *testing.T) {
+	f := startFixture(t, gateway.Config{})
+	original := encodeInsertion(1, 0, "oldneighbour")
+	f.postEdits(original)
+	author := f.connectClient()
+	author.sendMessage(yjs.MessageSyncStep2, mergeUpdates(gapReplacement, encodeDeletion(1, len("old"), len("neighbour"))))
+	author.expectWarning("missing_yjs_dependency")
+	author.closeSocket()
+	f.waitForRelease()
+	var symptom error
+	if bytes.Contains(f.mergeStored(), []byte("neighbour")) {
+		symptom = errors.New("the document has the text that a separate change has deleted")
+	}
+	knownbug.ExpectFailure(t, symptom)
 }
