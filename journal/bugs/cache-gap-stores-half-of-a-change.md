@@ -20,5 +20,6 @@ The first version took each range of deleted clocks as a unit, and so held an un
 **Cost.** Until the gap closes or its cache is cleared, that browser shows the deletion and everybody else the old content. y-websocket logs `missing_yjs_dependency`, and a Hocuspocus provider stays unsynced. Each such handshake scans the document's deleted structs.
 
 **Still open.** No reference links the two halves of a move, or a replacement whose only neighbours are in the lost update. A state with such a change equals one with an unrelated offline deletion, so a node cannot tell them apart.
+For the same reason, a separate offline deletion next to the replaced content waits with the replacement, although 0.4.0 stored it. An independent test showed that on real nodes, and `TestOfflineDeletionNextToAReplacementBehindAGapIsStored` is expected to fail.
 
 **Tests.** `cache_gap_test.go` in `internal/gateway/yjs`, and 300 seeded histories in `internal/format/yjs/test/replacement.test.ts`. `TestStateWithAGapStoresNoHalfOfAChange` has the open case, and is expected to fail.

@@ -11,6 +11,6 @@ It also left a divided emoji as two U+FFFD, and made `Y.PermanentUserData` throw
 
 The first fix used a conditional edit, which a revert above 4 MiB cannot be. A restore that was called during such an upload still doubled the content. The owner now excludes restores of any size.
 
-**Cost.** About three more round trips, and three more if the provider lacked an edit. The node merges the document for each restore. The transaction's origin is now the provider. A node of 0.4.0 excludes no restore.
+**Cost.** About three more round trips, and three more if the provider lacked an edit. The node merges the document for each restore. The transaction's origin is now the provider. A node of 0.4.0 refuses the call with `invalid_request`, because it does not know the counter's field. The library of 0.4.0 increments no counter, so nothing excludes its restores.
 
 **Test.** `sdk/typescript/test/version-restore.test.ts`.

@@ -23,4 +23,4 @@ It assumes that the nodes' clocks agree. A node of 0.4.0 sends no time, and the 
 | **A counter in the document, and one client ID for each of its values** | Chosen. |
 
 Each revert adds one deleted element of a reserved Yjs client, so the base's state vector counts the restores, also after a compaction. The node refuses a revert whose element the document has.
-That check is not atomic, so it also derives the edit's client ID from the counter, and the owner's client window stores only the first of two concurrent edits. The element has no content, so a node of 0.4.0, which checks nothing, corrupts nothing.
+That check is not atomic, so it also derives the edit's client ID from the counter, and the owner's client window stores only the first of two concurrent edits. A node of 0.4.0 refuses the request's unknown field, and stores nothing. A fallback without the field would double the content again.
