@@ -105,6 +105,8 @@ Timing the node's own events would miss what they cost in syncs and other gorout
 
 A tenant that needs more than half of the node can still be limited by short bursts of many small events. The node cannot tell those from the bursts of that tenant's own commits and collections.
 
+[Later rules](writes-before-repairs.md) give the heavy tenants a third of a core on a saturated node, and change how a window starts.
+
 ## What has no share
 
 Memory, disk, bandwidth and the decoding of Yjs patches and compactions have none. Neither has what precedes a token: TLS handshakes, and native connections that send nothing. A follower cannot limit the replication that it receives.
