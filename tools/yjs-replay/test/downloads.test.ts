@@ -175,21 +175,29 @@ test(
   async () => {
     const bytesPerSecond = 36_000;
     const text = await storeLargeText("slower");
-    const oldProxy = Object.assign(await startProxy(), { bytesPerSecond });
-    const newProxy = Object.assign(await startProxy(), { bytesPerSecond });
+    const startSlowProxy = async () => Object.assign(await startProxy(), { bytesPerSecond });
+    const oldProxies = await Promise.all(OLD_PROVIDERS.map(startSlowProxy));
+    const newProxy = await startSlowProxy();
     const options = { params: { single_provider: "true" }, resyncInterval: 1000 };
     const newest = createEditor(newProxy.url, "slower", options);
-    const old = OLD_PROVIDERS.map((Provider) =>
-      createEditor(oldProxy.url, "slower", { ...options, Provider }),
+    const old = OLD_PROVIDERS.map((Provider, index) =>
+      createEditor(oldProxies[index].url, "slower", { ...options, Provider }),
     );
     // In Node, an old release would still receive the message from the socket that it has closed.
-    newest.provider.once("connection-close", () => oldProxy.resetConnections());
+    // Its timeout may precede that of newest by one check, and its second connection must stay.
+    for (const [index, proxy] of oldProxies.entries()) {
+      const resetFirstConnection = () => {
+        if (proxy.connectionTimes.length === 1) proxy.resetConnections();
+      };
+      old[index].provider.once("connection-close", resetFirstConnection);
+      newest.provider.once("connection-close", resetFirstConnection);
+    }
     const readers = [...old, newest];
     await Promise.all(readers.map((reader) => expectOneChange(reader, text)));
     for (const reader of readers) {
       expect(reader.largestMessageBytes).toBeLessThan(6 * bytesPerSecond);
       expect(reader.closeEvents).toHaveLength(1);
     }
-    expect([...oldProxy.connectionTimes, ...newProxy.connectionTimes]).toHaveLength(8);
+    for (const proxy of [...oldProxies, newProxy]) expect(proxy.connectionTimes).toHaveLength(2);
   },
 );
