@@ -91,3 +91,5 @@ A node cannot tell a typist's handshake from another before it has paid for it. 
   single client then lost when the standby's node had failed too. That wait now grows with the crowd.
 - **Rejected:** taking the standby when a node stops gracefully. The site's other nodes work, and its documents would move away and back.
 - **Not built:** returning clients each try a handshake every 4 to 30 s while their site recovers, which was 12 to 27% of its nodes' CPU time. Their current node knows of that recovery and could tell them.
+
+[Typists first](typists-first.md) has since replaced the sixteenth of the spread, and extended the delay to clients with a standby.
