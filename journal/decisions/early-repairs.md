@@ -7,15 +7,15 @@ A pause of 20 s of a busy follower causes about 11,000 replacements. Their remov
 
 ## Later repairs: built, and not kept
 
-`paused-follower` ran on 12 cores of a machine with a load of 80 to 180 on 32. The ack p50 before the fault shows that noise. Each figure is one run.
+`paused-follower` ran on 12 cores of a machine with a load of 50 to 180 on 32. The ack p50 before the fault shows that noise. Each figure is one run.
 
 | option | longest recovery, s, before client writes ranked above repairs | the same after that change | ack p50 of the first 5 s of those runs, ms |
 |---|---|---|---|
-| Every repair starts at 5 s | 27.5 | 4.7, 5.1; 5.4 with delayed returns | 29, 51; 52 |
+| Every repair starts at 5 s | 27.5 | 4.7; with delayed returns 5.4, 5.1 and 4.1 | 29; 52, 51 and 29 |
 | No repair before 25 s | 27.3 | | |
-| Paced until 25 s: 128 at once and 32 a second, first those whose silent voter lacks an edit | 17.9 | 2.5, 5.2; 7.5 with delayed returns | 20, 81; 43 |
+| Paced until 25 s: 128 at once and 32 a second, first those whose silent voter lacks an edit | 17.9 | 2.5; with delayed returns 7.5, 5.2 and 3.4 | 20; 43, 81 and 23 |
 
-The recovery follows the machine's load, and not the option. At full size, the pause of Monterrey took 3.1 s with the limiter's change and without any of these. The paced design is commit c5fb59a6, where it applied only to owners
+The recovery follows the machine's load more than the option. The quietest pair, which is the last, suggests a gain of up to a fifth. At full size, the pause of Monterrey took 3.1 s with the limiter's change and without any of these. The paced design is commit c5fb59a6, where it applied only to owners
 with over 300 appends a second. In the simulator it leaves under 500 replacements of 1,000 in a pause of 14 s. It was reverted because it has a certain cost and no gain that these runs could show:
 
 - Each of a document's two other sites fails at 5% an hour, so 20 s more with two voters lose its quorum with a probability of 2 × 0.05 × 20 / 3,600, or 1 in 1,800. The present window of about 6 s gives 1 in 6,000.
