@@ -37,9 +37,12 @@ A node cannot tell a typist from the others before it has read its frame, and re
 |---|---|---|
 | The workday at full size, one run each (after: e6dd9c0e, with the first change to the limiter, and 8% steal) | 3,016 | 754 |
 | The same: the crash of Mexico City; the pause of Monterrey | | 610; 1,096 |
-| `faults/crowded-site-crash` on 12 cores of a shared machine | 5,264 and 5,600 | 1,208 and 3,056 |
+| `faults/crowded-site-crash` on 12 cores of a shared machine | 5,264 and 5,600 | 1,208, 2,656, 3,056 and 4,848 |
 | Its six sites at 15% of the load, on 2 cores | 5,408, 6,032 and 18,816 | 366, 408 and 8,544 |
 | The same without standbys | 3,104, 3,168 and 3,232 | 1,840, 2,088 and 2,336 |
+
+The runs of `faults/crowded-site-crash` did not alternate, and each had a later build. The one with 3,056 ms predates the changes to the limiter, and other work took a third of the cores around the heal of the one with 4,848.
+Their longest recoveries were 10.2 and 7.5 s before, and 4.4, 4.4, 7.8 and 9.2 s after, so the bound of 3 s is missed. About 15,000 writes start at the heal, on cores that are already full.
 
 The last two rows ran side by side, three times, on a shared machine. The later builds also have the changes to the limiter. Those cores are 90% busy before the fault, so a little other load starts a collapse with either build.
 
