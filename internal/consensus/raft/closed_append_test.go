@@ -11,7 +11,7 @@ import (
 )
 
 func TestAppendWithoutCoreEqualsTheStepOfACore(t *testing.T) {
-	random, appendedCount := rand.New(rand.NewPCG(1, 2)), 0
+	random, appendedCountsByTerm := rand.New(rand.NewPCG(1, 2)), map[uint64]int{}
 	drawNumber := func() uint64 { return 2 + random.Uint64N(2) }
 	configuration := &wire.Configuration{Members: []*wire.Member{{ReplicaId: 1}, {ReplicaId: 2}, {ReplicaId: 3}}}
 	for range 5000 {
@@ -30,7 +30,7 @@ func TestAppendWithoutCoreEqualsTheStepOfACore(t *testing.T) {
 		if !isAppended {
 			continue
 		}
-		appendedCount++
+		appendedCountsByTerm[state.Term]++
 		stepped, log, outbox := state.CloneVT(), NewLog(nil, Position{}, last, nil), &Outbox{}
 		core := NewCore(stepped, &log, nil, outbox)
 		core.Step(message)
@@ -39,7 +39,7 @@ func TestAppendWithoutCoreEqualsTheStepOfACore(t *testing.T) {
 		require.Equal(t, &Outbox{Entries: message.Entries, PreviousLastIndex: last.Index, Responses: []Response{response}, HasNewLeader: hasNewLeader}, outbox)
 		require.Equal(t, state.String(), stepped.String())
 	}
-	require.Positive(t, appendedCount)
+	require.Len(t, appendedCountsByTerm, 2, "the draws cover the epoch and a later term")
 }
 
 func TestVoteWithoutCoreEqualsTheStepOfACore(t *testing.T) {

@@ -103,3 +103,30 @@ func TestClosedVoterThatTheEmptyEntryLoadsIsEvictedAfterTheFirstEdit(t *testing.
 	f.syncDisk()
 	require.Nil(t, f.engine.Find(f.key))
 }
+
+func TestClosedVoterReportsItsFirstEditAfterThePurgeOfItsTail(t *testing.T) {
+	f := newClosedVoterFixture(t)
+	getLastIndex := func() uint64 {
+		last, _ := f.engine.InspectLog(f.key, f.engine.catalog.FindState(f.key))
+		return last.Index
+	}
+	// A restart between the vote and the edit also leaves the empty tail to be read from the store.
+	f.engine.tails = newTailCache(f.engine.env)
+	require.EqualValues(t, 3, getLastIndex())
+	entries := []*wire.Entry{{Term: 3, Index: 4}, {Term: 3, Index: 5, Data: []byte("edit")}}
+	f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{From: 2, Term: 3, LogTerm: 2, Index: 3, Commit: 3, Entries: entries})
+	require.EqualValues(t, 5, f.syncDisk()[0].Index)
+	f.engine.tails.addedAt -= tailCacheLifetime
+	f.engine.tails.purgeIfUnused()
+	require.EqualValues(t, 5, getLastIndex(), "a survey must get the acknowledged entries (I8)")
+}
+
+func TestLateAppendDoesNotShortenTheTailOfAClosedVoter(t *testing.T) {
+	f := newClosedVoterFixture(t)
+	entries := []*wire.Entry{{Term: 3, Index: 4}, {Term: 3, Index: 5, Data: []byte("first")}, {Term: 3, Index: 6, Data: []byte("second")}}
+	for _, entryCount := range []int{3, 2} {
+		f.receiveMessage(raftpb.MsgApp, &wire.RaftMessage{From: 2, Term: 3, LogTerm: 2, Index: 3, Commit: 3, Entries: entries[:entryCount]})
+		require.EqualValues(t, 3+entryCount, f.syncDisk()[0].Index)
+	}
+	require.Len(t, f.engine.Load(f.key).log.Unapplied(), 3)
+}

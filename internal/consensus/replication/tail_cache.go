@@ -71,8 +71,8 @@ func (c *tailCache) summarizeTail(state *wire.ReplicaState) tailSummary {
 	if !isCached {
 		entries := newLogStore(c.store, state).readTail(state)
 		summary = summarizeEntries(state, entries)
-		c.summaries.Add(state.StorageId, summary)
 		c.addEntries(state.StorageId, entries)
+		c.summaries.Add(state.StorageId, summary)
 	}
 	return summary
 }
@@ -84,12 +84,14 @@ func countEntryBytes(entries []*wire.Entry) (sizeBytes int) {
 	return sizeBytes
 }
 
-// addEntries reports whether entries fit.
+// addEntries makes entries the tail of id if they fit, and reports whether they did.
 func (c *tailCache) addEntries(id uint64, entries []*wire.Entry) bool {
 	sizeBytes := c.sizeBytes + countEntryBytes(entries) - countEntryBytes(c.entries[id])
 	if sizeBytes > maxCachedTailBytes {
 		return false
 	}
+	// The summary of an earlier tail would outlive the purge of entries.
+	c.summaries.Remove(id)
 	c.entries[id], c.sizeBytes, c.addedAt = entries, sizeBytes, c.clock.Now()
 	c.purgeTimer.RunWithin(tailCacheLifetime)
 	return true
