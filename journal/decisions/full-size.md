@@ -13,6 +13,7 @@ One 32-core machine carries about a twentieth of the workday with its clients, a
 6. **The busiest region beyond its known load,** for 0.4.1: what breaks when a node with 800,000 replicas is wiped under the peak, and at two and four times the edit rate? One machine cannot hold its 2.5 million documents beside 94,000 connections. Each run needs 14 to 20 hosts.
 7. **Both days on 0.4.1,** with the layout of question 5: was it the tenant limiter that broke P5, and where does the time go once writes rank above repairs?
 8. **Why did three documents between Newark and an archiver stall for 30 s in that workday?** The 16 sites around that archiver, at their true density and with their backfill, need 10 hosts.
+9. **Both days on the final code,** and the busiest region at eight times its edit rate, since four times broke nothing.
 
 ## Where the time goes
 
