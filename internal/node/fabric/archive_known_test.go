@@ -193,3 +193,36 @@ func TestRestoreOfALabelledDocumentFillsAnEmptyOneWithoutALabel(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, symptom)
 }
+
+func TestBacklogOfUploadsDelaysNoEditAtAnArchiver(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	archiverSite := archiverSiteIndexes[0]
+	c.appendEdits(archiverSite, 1, "a")
+	for _, node := range c.getSiteNodes(archiverSite) {
+		node.Downlink = &world.Downlink{BytesPerSecond: 200_000}
+	}
+	// Each of these edits needs a quarter of a second of the downlink.
+	edit, gatewaySite := strings.Repeat("a", 50_000), archiverSite^1
+	measureAck := func(clientSeq uint64) time.Duration {
+		startedAt := c.Now()
+		c.submitAppend(gatewaySite, newAppend(clientSeq, edit))
+		return c.Now() - startedAt
+	}
+	const maxLatency = 600 * time.Millisecond
+	require.Less(t, measureAck(2), maxLatency, "without uploads")
+	for site := range 2 * sitesPerArea {
+		for index := range 16 {
+			if !slices.Contains(archiverSiteIndexes, site) {
+				request := newAppendRequest(newAppend(1, strings.Repeat("a", 300_000)))
+				gateway := c.getSiteNodes(site)[0]
+				gateway.Do(func() { getFabric(gateway).Service().Submit(fmt.Sprint(site, "/", index), request, func(*wire.Response) {}) })
+			}
+		}
+	}
+	c.RunFor(5 * time.Second)
+	var err error
+	if latency := measureAck(3); latency >= maxLatency {
+		err = fmt.Errorf("the ack took %v", latency)
+	}
+	knownbug.ExpectFailure(t, err)
+}

@@ -35,6 +35,8 @@ type Node struct {
 	CPUTime, LoopCPUTime time.Duration
 	// Uplink limits what the node sends to other sites. Nil is unlimited.
 	Uplink *Uplink
+	// Downlink limits what the node receives from other sites. Nil is unlimited.
+	Downlink *Downlink
 	// Labels and MaxClusterVersion are those of the host.Environment of the next boots.
 	Labels            []string
 	MaxClusterVersion version.Cluster

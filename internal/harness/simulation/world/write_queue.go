@@ -90,10 +90,15 @@ func (e *endpoint) sendSegment() {
 	if e.sentBytes == 0 {
 		e.progressedAt = w.now
 	}
-	sizeBytes := min(len(outgoing.data)-e.sentBytes, getSegmentBytes(uplink.BytesPerSecond), getSegmentBytes(e.pacingRate))
+	downlink := e.remote.Downlink
+	if downlink == nil || node.Self.Site == e.remote.Self.Site {
+		downlink = &Downlink{}
+	}
+	sizeBytes := min(len(outgoing.data)-e.sentBytes, getSegmentBytes(uplink.BytesPerSecond), getSegmentBytes(downlink.BytesPerSecond), getSegmentBytes(e.pacingRate))
 	e.sentBytes += sizeBytes
 	e.queuedBytes -= sizeBytes
 	duration, queueDelay := getTransmissionTime(sizeBytes, w.config.BytesPerSecond), uplink.enqueueSegment(w, outgoing.kind, sizeBytes)
+	duration = max(duration, downlink.shareCapacity(e, w.now, sizeBytes))
 	e.nextSegmentAt = w.now + max(duration, getTransmissionTime(sizeBytes, e.pacingRate), queueDelay-uplinkBufferDelay)
 	switch {
 	case e.sentBytes == len(outgoing.data):
