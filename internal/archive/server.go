@@ -18,6 +18,10 @@ const (
 	maxAwaitedWriteCount = maxWriteCount + 128
 	// callBytes estimates the memory of a request to the store, and queryBytes that of the objects of a query.
 	callBytes, queryBytes = 32 << 10, 4 << 20
+	// objectCopyCount copies of an object exist during its write: the message, its encoding and the compressed form.
+	objectCopyCount = 3
+	// A write that a request waits for holds its memory until the store answers. In the class Read, a bulk deletion would leave none for clients' reads.
+	awaitedMemoryClass = admission.Move
 )
 
 // Server runs the calls to an archiver.
@@ -38,11 +42,11 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 		from.Reply(message, &wire.Message{Body: &wire.Message_ArchiveResult{ArchiveResult: &wire.ArchiveResult{Response: response}}})
 	}
 	tenant := admission.Tenant(call.Tenant)
-	slots, maxCount, class, sizeBytes := &s.writeSlots, maxWriteCount, admission.Background, callBytes+2*call.SizeVT()
+	slots, maxCount, class, sizeBytes := &s.writeSlots, maxWriteCount, admission.Background, callBytes+objectCopyCount*call.SizeVT()
 	if call.Query != nil {
 		slots, maxCount, class, sizeBytes = &s.querySlots, maxQueryCount, admission.Read, queryBytes
 	} else if call.IsAwaited {
-		maxCount, class = maxAwaitedWriteCount, admission.Read
+		maxCount, class = maxAwaitedWriteCount, awaitedMemoryClass
 	} else if call.IsBackfill {
 		maxCount = maxBackfillWriteCount
 	}
@@ -85,6 +89,11 @@ func (s *Server) HandleCall(from *link.Peer, message *wire.Message) {
 }
 
 func (s *Server) admitCall(class admission.Class, sizeBytes int) bool {
+	if class == awaitedMemoryClass {
+		// The queueing delay of moves must not refuse it.
+		_, isAdmitted := s.env.Admission.Admit(admission.Read, 0)
+		return isAdmitted && s.env.Admission.TryReserve(class, sizeBytes, 0)
+	}
 	_, isAdmitted := s.env.Admission.Admit(class, sizeBytes)
 	return isAdmitted
 }

@@ -59,7 +59,7 @@ type Call struct {
 // unless the call is cancelled. The call fails after timeout, when its request or reply may have
 // been lost, and when the peer is or becomes suspected.
 func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(reply *wire.Message, err error)) *Call {
-	return p.queues[classifyMessage(request)].Call(request, timeout, done)
+	return p.selectCallQueue(request).Call(request, timeout, done)
 }
 
 // CallDurable is Call for a request that the peer answers after a sync. It also fails when the

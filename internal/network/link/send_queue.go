@@ -68,6 +68,16 @@ func classifyMessage(message *wire.Message) admission.Class {
 	}
 }
 
+// selectCallQueue puts an awaited upload in the Read queue only if that has capacity which no sender waits for.
+// Uploads do not obey IsFull, so those of a bulk deletion would otherwise keep every large read out of that queue.
+func (p *Peer) selectCallQueue(request *wire.Message) *SendQueue {
+	q := &p.queues[classifyMessage(request)]
+	if isUpload(request) && (len(q.waiters) > 0 || q.IsFull(request.SizeVT())) {
+		return &p.queues[admission.Background]
+	}
+	return q
+}
+
 // isUpload reports whether a large message must assume a slow link. All nodes start their uploads together when an archiver
 // returns, so each has a small part of its downlink, and a full initial window would block the connection for over a minute.
 func isUpload(message *wire.Message) bool { return message.GetArchiveCall() != nil }

@@ -101,10 +101,13 @@ func TestFreeUplinkDelaysNoDocument(t *testing.T) {
 	require.Greater(t, *deliveredBytes, 2<<20)
 }
 
-// startUploads sends count uploads of sizeBytes at once, and counts those that arrive.
-func startUploads(from, to *linkNode, count, sizeBytes int) (deliveredCount *int) {
+func newUpload(sizeBytes int, isAwaited bool) *wire.ArchiveCall {
+	return &wire.ArchiveCall{IsAwaited: isAwaited, Object: &wire.ArchiveObject{Entries: []*wire.Entry{{Data: make([]byte, sizeBytes)}}}}
+}
+
+// startUploads sends call count times at once, and counts those that arrive.
+func startUploads(from, to *linkNode, count int, call *wire.ArchiveCall) (deliveredCount *int) {
 	deliveredCount = new(int)
-	call := &wire.ArchiveCall{Object: &wire.ArchiveObject{Entries: []*wire.Entry{{Data: make([]byte, sizeBytes)}}}}
 	from.Do(func() {
 		for range count {
 			from.getPeer(to).Call(&wire.Message{Body: &wire.Message_ArchiveCall{ArchiveCall: call}}, time.Hour, func(_ *wire.Message, err error) {
@@ -121,7 +124,7 @@ func TestUploadsToACrowdedArchiverDoNotBlockEdits(t *testing.T) {
 	// This is the part of a downlink of 200 Mbit/s that each of 500 nodes gets.
 	w := newConfiguredLinkWorld(t, world.Config{Seed: 1, BytesPerSecond: 50_000})
 	sender, archiver := w.nodes[0], w.nodes[1]
-	startUploads(sender, archiver, 200, 20_000)
+	startUploads(sender, archiver, 200, newUpload(20_000, false))
 	for range 5 {
 		w.RunFor(2 * time.Second)
 		result := &callResult{}
@@ -133,9 +136,23 @@ func TestUploadsToACrowdedArchiverDoNotBlockEdits(t *testing.T) {
 	}
 }
 
+func TestAwaitedUploadsOvertakeOthersWithoutStarvingReads(t *testing.T) {
+	const uploadCount, uploadBytes = 32, 100_000
+	w := newConfiguredLinkWorld(t, world.Config{Seed: 1, BytesPerSecond: 1e6})
+	sender, archiver := w.nodes[0], w.nodes[1]
+	backgroundCount := startUploads(sender, archiver, uploadCount, newUpload(uploadBytes, false))
+	awaitedCount := startUploads(sender, archiver, uploadCount, newUpload(uploadBytes, true))
+	hasReadCapacity := false
+	sender.Do(func() {
+		sender.getPeer(archiver).GetQueue(admission.Read).AwaitCapacity(chunkBytes, func() { hasReadCapacity = true })
+	})
+	require.True(t, w.RunUntil(time.Second, func() bool { return hasReadCapacity && *awaitedCount > 0 }), "hasReadCapacity=%v", hasReadCapacity)
+	require.True(t, w.RunUntil(time.Minute, func() bool { return *backgroundCount+*awaitedCount == 2*uploadCount }))
+}
+
 func TestUploadsFillAFastLinkWithinRoundTrips(t *testing.T) {
 	w := newLinkWorld(t)
-	deliveredCount := startUploads(w.nodes[0], w.nodes[4], 400, chunkBytes)
+	deliveredCount := startUploads(w.nodes[0], w.nodes[4], 400, newUpload(chunkBytes, false))
 	require.True(t, w.RunUntil(12*farRTT, func() bool { return *deliveredCount == 400 }), "%d uploads arrived", *deliveredCount)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/harness/simulation/world"
 	"github.com/bivane/fabric/internal/host"
+	"github.com/bivane/fabric/internal/host/admission"
 	"github.com/bivane/fabric/internal/operations"
 	"github.com/bivane/fabric/internal/operations/backup"
 	"github.com/bivane/fabric/internal/serving/service"
@@ -84,6 +85,33 @@ func TestDeletionDoesNotWaitForTheUploadsOfOtherDocuments(t *testing.T) {
 	require.Nil(t, c.Submit(gateway, ids[documentCount-1], newDeleteRequest()).Error, "a document whose upload is queued")
 	require.Nil(t, c.Submit(gateway, ids[documentCount], newAppendRequest(newAppend(1, "a"))).Error)
 	require.Nil(t, c.Submit(gateway, ids[documentCount], newDeleteRequest()).Error, "a document whose upload is not due")
+}
+
+func TestConcurrentDeletionsLeaveTheArchiverMemoryForReads(t *testing.T) {
+	const documentCount, capacityBytes = 40, 12 << 20
+	c, edit := newSlowlyArchivingCluster(t), strings.Repeat("a", 200_000)
+	gateway, ids, deletedCount := c.getSiteNodes(0)[0], listLowerHalfIDs(documentCount), 0
+	for _, id := range ids {
+		require.Nil(t, c.Submit(gateway, id, newAppendRequest(newAppend(1, edit))).Error)
+	}
+	for _, node := range c.Nodes() {
+		node.Environment().Admission.SetMemory(capacityBytes, 0)
+	}
+	c.Objects.Faults = world.ObjectFaults{Slow: 1, MaxDelay: 3 * time.Second}
+	gateway.Do(func() {
+		for _, id := range ids {
+			c.submitUntilFinal(gateway, id, newDeleteRequest, func(*wire.Response) { deletedCount++ })
+		}
+	})
+	minFreeBytes := capacityBytes
+	require.True(t, c.RunUntil(time.Minute, func() bool {
+		for _, node := range c.Nodes() {
+			minFreeBytes = min(minFreeBytes, node.Environment().Admission.GetFreeBytes(admission.Read))
+		}
+		return deletedCount == documentCount
+	}))
+	require.Less(t, minFreeBytes, capacityBytes/4, "the uploads must reach their limit")
+	require.Greater(t, minFreeBytes, capacityBytes/16)
 }
 
 func TestDeletionOfABusyDocumentArchivesEveryAcknowledgedEdit(t *testing.T) {
