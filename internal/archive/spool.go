@@ -48,6 +48,9 @@ func makeSpoolKey(residency string, timeMs uint64) []byte {
 	return binary.BigEndian.AppendUint64(disk.TableSpooledObject.Key(residency+"\x00"), timeMs)
 }
 
+// makeSpoolEnd returns the first key after those of residency.
+func makeSpoolEnd(residency string) []byte { return disk.TableSpooledObject.Key(residency + "\x01") }
+
 func parseSpoolKey(key []byte) (residency string, spooledAt time.Time) {
 	label, suffix, _ := bytes.Cut(key[1:], []byte{0})
 	return string(label), time.UnixMilli(int64(binary.BigEndian.Uint64(suffix)))
@@ -105,10 +108,20 @@ func (s *spool) startPass() {
 	}
 }
 
-// findKey returns the first key from start on, or nil.
-func (s *spool) findKey(start []byte) (found []byte) {
+// ListSpooledResidencies returns the residencies of the objects in the node's spool. That of an unlabelled document is "".
+func ListSpooledResidencies(env *host.Environment) (residencies []string) {
+	start, _ := disk.TableSpooledObject.Bounds()
+	for key := findSpoolKey(env, start); key != nil; {
+		residency, _ := parseSpoolKey(key)
+		residencies, key = append(residencies, residency), findSpoolKey(env, makeSpoolEnd(residency))
+	}
+	return residencies
+}
+
+// findSpoolKey returns the first key from start on, or nil.
+func findSpoolKey(env *host.Environment, start []byte) (found []byte) {
 	_, end := disk.TableSpooledObject.Bounds()
-	s.env.Disk.Scan(start, end, func(key, _ []byte) bool {
+	env.Disk.Scan(start, end, func(key, _ []byte) bool {
 		found = slices.Clone(key)
 		return false
 	})
@@ -117,16 +130,16 @@ func (s *spool) findKey(start []byte) (found []byte) {
 
 // continuePass handles the next batch from start on. A pass skips the archives that are down, and repeats until the spool is empty.
 func (s *spool) continuePass(start []byte) {
-	first := s.findKey(start)
+	first := findSpoolKey(s.env, start)
 	if first == nil {
 		s.isPassRunning = false
-		if tableStart, _ := disk.TableSpooledObject.Bounds(); s.findKey(tableStart) != nil {
+		if tableStart, _ := disk.TableSpooledObject.Bounds(); findSpoolKey(s.env, tableStart) != nil {
 			s.timer.RunWithin(spoolRetryDelay)
 		}
 		return
 	}
 	residency, spooledAt := parseSpoolKey(first)
-	end, policy := disk.TableSpooledObject.Key(residency+"\x01"), s.GetPolicy(residency)
+	end, policy := makeSpoolEnd(residency), s.GetPolicy(residency)
 	switch cutoff := s.env.Clock.AgreedTime().Add(-maxSpoolAge); {
 	case !policy.IsBlocked:
 		s.uploadBatch(s.readBatch(first, end), s.registry.getSet(residency), end)

@@ -85,6 +85,7 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 				status.ReportedBy, operations.DescribeTarget(target))
 		}
 		var replicaCount, unregisteredCount, queuedCount uint32
+		hasSpooledObjects := false
 		for _, node := range status.Nodes {
 			switch {
 			case !isTarget(node):
@@ -97,12 +98,18 @@ func waitUntilDrained(command *cobra.Command, client admin.Client, target *wire.
 				replicaCount += node.Replicas
 				unregisteredCount += node.UnregisteredReplicas
 				queuedCount += node.QueuedConnections
+				hasSpooledObjects = hasSpooledObjects || node.HasSpooledObjects
 			}
 		}
 		if replicaCount == 0 && queuedCount > 0 {
 			return fmt.Sprintf("Connections with queued y-websocket updates: %d", queuedCount),
 				fmt.Errorf("%s stays draining, because it has the only copy of the y-websocket updates of %d connections, which wait for "+
 					"their documents or for earlier updates; `remove --lost --force` discards them", operations.DescribeTarget(target), queuedCount)
+		}
+		if replicaCount == 0 && hasSpooledObjects {
+			return "Waiting for the upload of the last changes of deleted documents.",
+				fmt.Errorf("%s stays draining, because it has changes of deleted documents that the archive lacks: repair the archive; "+
+					"`remove --lost --force` discards them", operations.DescribeTarget(target))
 		}
 		if replicaCount == 0 {
 			return "", nil

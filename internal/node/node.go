@@ -240,8 +240,8 @@ func (n *node) startFabric(ctx context.Context) (err error) {
 	n.env.Clock.SetNow(n.loop.Now())
 	n.updateWallTime()
 	n.fabric = fabric.New(n.env, n.buildFabricConfig())
-	if label := n.fabric.Engine().Catalog().GetMissingLabel(); label != "" {
-		return fmt.Errorf("labels lacks %q, and the node has replicas with that residency: start it with the label, and drain it first", label)
+	if label := n.fabric.FindMissingLabel(); label != "" {
+		return fmt.Errorf("labels lacks %q, and the node has replicas or unarchived changes with that residency: start it with the label, and drain it first", label)
 	}
 	n.fabric.Operations().SetSettings(n.config.ListSharedSettings())
 	// A removal must wait until startGateway has read the queue.

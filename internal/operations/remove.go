@@ -105,6 +105,8 @@ func checkRemovable(node *wire.NodeStatus, mode RemovalMode) error {
 		return fmt.Errorf("node %q is running, but has no connection: %s; correct that, stop the node, or add --force", node.Name, node.Refusal)
 	case isReachable && node.Draining && node.Replicas == 0 && node.QueuedConnections > 0:
 		return fmt.Errorf("node %q has the only copy of the y-websocket updates of %d connections; --lost --force discards them", node.Name, node.QueuedConnections)
+	case isReachable && node.Replicas == 0 && node.HasSpooledObjects:
+		return fmt.Errorf("node %q has changes of deleted documents that the archive lacks: repair the archive; --lost --force discards them", node.Name)
 	case isReachable && node.Draining && node.Replicas == 0, !isReachable && mode == RemoveLost:
 		return nil
 	case mode == RemoveLost:

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/consensus/catalog"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/version"
@@ -144,6 +145,7 @@ func (m *Manager) describeLocalNode(census verifiedCensus, dormantCount int) *wi
 	}
 	if status.Draining {
 		status.UnawareNodes = m.listUnawareNodes()
+		status.HasSpooledObjects = len(archive.ListSpooledResidencies(m.Env)) > 0
 	}
 	if m.countQueued != nil {
 		status.QueuedConnections = uint32(m.countQueued())

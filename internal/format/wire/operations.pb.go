@@ -1159,9 +1159,11 @@ type NodeStatus struct {
 	// If not empty, why too few failure domains with its label take a document that must leave this node or be repaired.
 	ResidencyShortage string `protobuf:"bytes,660,opt,name=residency_shortage,json=residencyShortage,proto3" json:"residency_shortage,omitempty"`
 	// The node has answered before it had counted its splits, so its counts of splits are 0, and it is not safe to stop.
-	CensusLate    bool `protobuf:"varint,861,opt,name=census_late,json=censusLate,proto3" json:"census_late,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CensusLate bool `protobuf:"varint,861,opt,name=census_late,json=censusLate,proto3" json:"census_late,omitempty"`
+	// At a draining node: it has changes of deleted documents that wait for the end of an outage of their archive.
+	HasSpooledObjects bool `protobuf:"varint,862,opt,name=has_spooled_objects,json=hasSpooledObjects,proto3" json:"has_spooled_objects,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1428,6 +1430,13 @@ func (x *NodeStatus) GetResidencyShortage() string {
 func (x *NodeStatus) GetCensusLate() bool {
 	if x != nil {
 		return x.CensusLate
+	}
+	return false
+}
+
+func (x *NodeStatus) GetHasSpooledObjects() bool {
+	if x != nil {
+		return x.HasSpooledObjects
 	}
 	return false
 }
@@ -2037,7 +2046,7 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x01(\rR\bsessions\x12(\n" +
 	"\x10edits_per_second\x18\v \x01(\x02R\x0eeditsPerSecond\x12(\n" +
-	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\x9f\n" +
+	"\x10moves_per_minute\x18\f \x01(\x02R\x0emovesPerMinute\"\xd0\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -2077,7 +2086,8 @@ const file_bivane_wire_v1_operations_proto_rawDesc = "" +
 	"\x14refused_repair_bytes\x18\xba\x04 \x01(\rR\x12refusedRepairBytes\x12.\n" +
 	"\x12residency_shortage\x18\x94\x05 \x01(\tR\x11residencyShortage\x12 \n" +
 	"\vcensus_late\x18\xdd\x06 \x01(\bR\n" +
-	"censusLate\"\x9b\x01\n" +
+	"censusLate\x12/\n" +
+	"\x13has_spooled_objects\x18\xde\x06 \x01(\bR\x11hasSpooledObjects\"\x9b\x01\n" +
 	"\vOwnerChange\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x1b\n" +

@@ -423,6 +423,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.RefusedRepairBytes = m.RefusedRepairBytes
 	r.ResidencyShortage = m.ResidencyShortage
 	r.CensusLate = m.CensusLate
+	r.HasSpooledObjects = m.HasSpooledObjects
 	if rhs := m.UnawareNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1691,6 +1692,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasSpooledObjects {
+		i--
+		if m.HasSpooledObjects {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.CensusLate {
 		i--
@@ -2979,6 +2992,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CensusLate {
+		n += 3
+	}
+	if m.HasSpooledObjects {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6626,6 +6642,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CensusLate = bool(v != 0)
+		case 862:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSpooledObjects", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSpooledObjects = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -102,6 +102,16 @@ func TestUndoFromAFormerBucketRestoresADocumentThatHasChangedSince(t *testing.T)
 	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
 }
 
+func TestDeletionDuringAnOutageCanBeUndoneAfterAChangeOfTheBucket(t *testing.T) {
+	c := newSlowlyArchivingCluster(t)
+	beforeMs := c.deleteInOutage()
+	c.Objects = c.NewObjectStore(2)
+	c.restartNodes(slices.Concat(c.getSiteNodes(archiverSiteIndexes[0]), c.getSiteNodes(archiverSiteIndexes[1])))
+	c.RunFor(2 * time.Minute)
+	require.Empty(t, c.listSpoolHolders())
+	knownbug.ExpectFailure(t, c.checkRestorable(beforeMs))
+}
+
 func TestUndoRestoresADocumentThatWasEmptyAtThatTime(t *testing.T) {
 	c := newSlowlyArchivingCluster(t)
 	c.createEmptyDocument()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bivane/fabric/internal/archive"
 	"github.com/bivane/fabric/internal/format/location"
 	"github.com/bivane/fabric/internal/format/wire"
 	"github.com/bivane/fabric/internal/host"
@@ -33,6 +34,16 @@ func (f *Fabric) FindConfiguration(documentID string) *wire.Configuration {
 // ReadConfiguration asks the document's home shard, which needs none of its replicas. It yields nil after a failure too.
 func (f *Fabric) ReadConfiguration(documentID string, done func(*wire.Configuration)) {
 	wiring{f}.ReadHomeShard(location.DocumentKey(documentID), func(record *wire.Record, _ *wire.Error) { done(record.GetConfiguration()) })
+}
+
+// FindMissingLabel returns a label that the node lacks although it has started with a replica or a spooled object of that residency, or "".
+func (f *Fabric) FindMissingLabel() string {
+	for _, residency := range archive.ListSpooledResidencies(f.env) {
+		if !f.env.SatisfiesResidency(residency) {
+			return residency
+		}
+	}
+	return f.engine.Catalog().GetMissingLabel()
 }
 
 // ListShortLabels is placement.Placer.ListShortLabels.
