@@ -30,7 +30,8 @@ The first fix did not wait in an outage, and the replicas were erased with their
 
 ## Still open
 
-- No repair or drain moves a spool. A node with a low disk writes none, and erases it after five minutes of an outage, because a deletion must free space.
+- A spool has only what the bucket lacked. If an empty bucket replaces that one during the outage, it gets the spool, and neither bucket restores the document. Spooling a whole base would end this, at the document's size for each deletion, and was not built.
+- No repair moves a spool, and [a drain waits for it](drain-ignores-spool.md). Nodes write none before cluster version 6. A node with a low disk writes none, and erases it after five minutes of an outage, because a deletion must free space.
 - A snapshot frees unarchived edits if the owner's disk is low after five minutes of an outage, or while the cluster has no archiver. The alternative is a full disk.
 
 In each case a restore fails and names the time. `internal/node/fabric/archive_known_test.go` has the tests.
