@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -38,40 +39,56 @@ func TestFailoverResendsOnceAndReturnsToNearestSite(t *testing.T) {
 		},
 	}
 	for name, injectFault := range faults {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := startCluster(t, gateway.Config{}, "paris", "london")
-			c, connects := cluster.newClient(client.Config{URLs: cluster.sites[0].URLs})
-			onAck, acks := sendTo[client.Ack](10)
-			session := openSession(t, c, "notes", client.SessionOptions{OnAck: onAck})
-			submitEdit(t, session, "before")
-			require.False(t, receiveValue(t, acks).Resent)
-			require.Equal(t, "paris", receiveValue(t, connects))
-			require.Eventually(t, func() bool { return c.SiteHint() != nil }, testTimeout, time.Millisecond)
-
-			held := holdAppends(cluster)
-			submitEdit(t, session, "during")
-			applyOriginal := receiveValue(t, held)
-			cluster.SetInterceptor(nil)
-			heal := injectFault(t, cluster.nodes["paris"])
-
-			ack := receiveValue(t, acks)
-			require.Equal(t, client.Ack{
-				ClientSeq: 2, Seq: 2, Epoch: 1, HistoryID: 1, Owner: "paris", StoredAt: []string{"paris", "london"}, Resent: true, EntrySite: "london",
-			}, ack)
-			sessions := cluster.ListSessions("notes")
-			reopened := sessions[len(sessions)-1]
-			require.Equal(t, "paris", reopened.SuspectedSite)
-			require.Equal(t, []byte("paris"), reopened.RouteToken)
-			require.EqualValues(t, 1, reopened.After)
-
-			cluster.Run(applyOriginal)
-			heal()
-			waitForSite(t, connects, "paris")
-			require.Equal(t, "paris", appendEdit(t, session, "after").EntrySite)
-			require.Equal(t, []string{"before", "during", "after"}, cluster.readEdits("notes"))
-		})
+		t.Run(name+"/sites", func(t *testing.T) { checkFailoverAndReturn(t, false, injectFault) })
+		t.Run(name+"/seed", func(t *testing.T) { checkFailoverAndReturn(t, true, injectFault) })
 	}
+}
+
+func checkFailoverAndReturn(t *testing.T, hasSeed bool, injectFault func(*testing.T, *testNode) (heal func())) {
+	t.Parallel()
+	cluster := startCluster(t, gateway.Config{}, "paris", "london")
+	var config client.Config
+	if hasSeed {
+		config.URLs = cluster.sites[0].URLs
+	}
+	c, connects := cluster.newClient(config)
+	waitForSite(t, connects, "paris")
+	onAck, acks := sendTo[client.Ack](10)
+	session := openSession(t, c, "notes", client.SessionOptions{OnAck: onAck})
+	submitEdit(t, session, "before")
+	require.False(t, receiveValue(t, acks).Resent)
+	require.Eventually(t, func() bool { return !hasSeed || c.SiteHint() != nil }, testTimeout, time.Millisecond)
+
+	held := holdAppends(cluster)
+	submitEdit(t, session, "during")
+	applyOriginal := receiveValue(t, held)
+	cluster.SetInterceptor(nil)
+	heal := injectFault(t, cluster.nodes["paris"])
+
+	ack := receiveValue(t, acks)
+	require.Equal(t, client.Ack{
+		ClientSeq: 2, Seq: 2, Epoch: 1, HistoryID: 1, Owner: "paris", StoredAt: []string{"paris", "london"}, Resent: true, EntrySite: "london",
+	}, ack)
+	sessions := cluster.ListSessions("notes")
+	reopened := sessions[len(sessions)-1]
+	require.Equal(t, "paris", reopened.SuspectedSite)
+	require.Equal(t, []byte("paris"), reopened.RouteToken)
+	require.EqualValues(t, 1, reopened.After)
+
+	cluster.Run(applyOriginal)
+	heal()
+	// Both sites are on loopback, so after a change of the RTT by 3 ms, a search may rightly find London nearer. A client
+	// without a seed never searches, and TestClientOfFailedSiteReturnsWithoutSearch has constant RTTs.
+	expectedSite := "paris"
+	require.Eventually(t, func() bool {
+		if hasSeed && bytes.Contains(c.SiteHint(), []byte("london")) {
+			expectedSite = "london"
+			return true
+		}
+		return len(connects) > 0 && <-connects == "paris"
+	}, testTimeout, time.Millisecond)
+	require.Equal(t, expectedSite, appendEdit(t, session, "after").EntrySite)
+	require.Equal(t, []string{"before", "during", "after"}, cluster.readEdits("notes"))
 }
 
 func TestFailoverSkipsSilentCandidates(t *testing.T) {

@@ -110,6 +110,24 @@ func TestClientOfFailedSiteReturnsWithoutSearch(t *testing.T) {
 	})
 }
 
+func TestClientOfCrashedOrIsolatedSiteReturns(t *testing.T) {
+	isolation := &protocol.ServerMessage{Body: &protocol.ServerMessage_GoAway{GoAway: protocol.NewError(protocol.CodeSiteIsolated, "no other site answers")}}
+	for _, injectFault := range []func(net.Conn){func(conn net.Conn) { conn.Close() }, func(conn net.Conn) { sendFrame(conn, isolation) }} {
+		runAtHome(t, 10, 1, func(t *testing.T, network *gridNetwork, _ *client.Client, session *client.Session) {
+			var conn net.Conn
+			network.applyChange(func() {
+				conn = network.nodeEnds[homeSite]
+				network.decideDial = func(site string) dialOutcome { return map[string]dialOutcome{homeSite: reset}[site] }
+			})
+			injectFault(conn)
+			require.NotEqual(t, homeSite, appendEdit(t, session, "x").EntrySite)
+			network.applyChange(func() { network.decideDial = decideAlways(served) })
+			time.Sleep(31 * time.Second)
+			require.Equal(t, homeSite, appendEdit(t, session, "x").EntrySite)
+		})
+	}
+}
+
 func TestSearchIsRepeatedWhileNearestSiteIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newGridNetwork(homePosition, 10, 1)
