@@ -104,6 +104,7 @@ export class Connector {
     this.lastSilenceTime = -Infinity;
     this.expediteReconnect();
     this.raceController?.abort();
+    if (this.locator) this.locator.hasNetworkChanged = true;
     if (!this.connection || this.connection.closeReason) return;
     this.connection.liveness!.extendTimeout(1, 0);
     this.connection.liveness!.checkConnection();

@@ -39,12 +39,15 @@ export async function waitForNearerSite(
   let fraction = getFirstIntervalFraction(ranking, current.url, isAfterFailure);
   let nearer = current.isMeasured ? undefined : await locator?.checkLocation(current);
   for (; !nearer; fraction = 1) {
-    const hasNetworkChanged = await Promise.race([
-      sleep(drawSpreadDelayMs(fraction * intervalMs), current.signal),
-      new Promise<boolean>((resolve) => (current.onNetworkChange = () => resolve(true))),
+    const delayMs = locator?.hasNetworkChanged ? 0 : drawSpreadDelayMs(fraction * intervalMs);
+    await Promise.race([
+      sleep(delayMs, current.signal),
+      new Promise<void>((resolve) => (current.onNetworkChange = resolve)),
     ]);
     await current.waitForTransfers();
-    if (hasNetworkChanged ?? locator?.isSearchDue) nearer = await locator?.checkLocation(current);
+    if (locator && (locator.hasNetworkChanged || locator.isSearchDue)) {
+      nearer = await locator.checkLocation(current);
+    }
     if (current.throttle.wasRecentlyBusy) continue;
     const maxCount = performance.now() < crowdSettledAt ? 1 : MAX_PREFERRED_SITE_COUNT;
     for (const site of listBetterSites(current, ranking, maxCount)) {

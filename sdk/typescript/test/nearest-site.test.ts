@@ -61,3 +61,20 @@ test("goes from a distant seed to the nearest site in one change, and closes its
   expect(sites).toEqual(["seed", "nearest"]);
   expect(Array.from(openSockets, ({ site }) => site)).toEqual(["nearest"]);
 });
+
+test.each([350, 460, 550, 1000])(
+  "a change of the network %d ms after the start is not lost during the search",
+  async (changedAtMs) => {
+    vi.useFakeTimers();
+    onTestFinished(() => {
+      vi.useRealTimers();
+      [SITES.middle!.rttMs, SITES.nearest!.rttMs] = [150, 0];
+    });
+    const client = createClient({ urls: ["http://middle"] });
+    await vi.advanceTimersByTimeAsync(changedAtMs);
+    [SITES.middle!.rttMs, SITES.nearest!.rttMs] = [0, 150];
+    client.handleNetworkChange();
+    await vi.advanceTimersByTimeAsync(3000);
+    expect(client.endpoint?.site).toBe("middle");
+  },
+);

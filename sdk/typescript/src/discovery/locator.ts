@@ -36,6 +36,8 @@ interface Home extends Measurement {
 
 /** Decides when a client with seeds searches for its nearest site, and keeps that across page loads. */
 export class Locator {
+  /** The network has changed since the start of the last checkLocation, which may have measured the earlier one. */
+  hasNetworkChanged = false;
   private home?: Home;
   private expiresAt = 0;
   private incompleteCount = 0;
@@ -71,6 +73,7 @@ export class Locator {
 
   /** Searches if that is due or the client has moved, and returns a connection to a nearer site, if any. */
   async checkLocation(current: Connection): Promise<Connection | undefined> {
+    this.hasNetworkChanged = false;
     const wasBusy = current.throttle.isBusy;
     const deadline = performance.now() + addJitter(MAX_BUSY_WAIT_MS);
     while (current.throttle.isBusy && performance.now() < deadline) {
