@@ -78,3 +78,26 @@ test.each([350, 460, 550, 1000])(
     expect(client.endpoint?.site).toBe("middle");
   },
 );
+
+test("a return visit starts at the stored site, and leaves it for one that is 20 ms nearer", async () => {
+  const stored = new Map<string, string>();
+  const localStorage = { getItem: stored.get.bind(stored), setItem: stored.set.bind(stored) };
+  vi.stubGlobal("window", { localStorage });
+  vi.useFakeTimers();
+  onTestFinished(() => {
+    vi.useRealTimers();
+    vi.unstubAllGlobals();
+    [SITES.middle!.rttMs, SITES.nearest!.rttMs] = [150, 0];
+  });
+  const listSitesOfVisit = async () => {
+    const sites: string[] = [];
+    const client = createClient({ urls: ["http://seed"] });
+    client.on("connect", ({ site }) => sites.push(site));
+    await vi.advanceTimersByTimeAsync(3000);
+    void client.close();
+    return sites;
+  };
+  expect(await listSitesOfVisit()).toEqual(["seed", "nearest"]);
+  [SITES.middle!.rttMs, SITES.nearest!.rttMs] = [65, 85];
+  expect(await listSitesOfVisit()).toEqual(["nearest", "middle"]);
+});

@@ -66,10 +66,12 @@ async function startTraveller() {
 }
 
 test("a return visit starts at the stored site, and leaves it on another network", async () => {
-  const { moveUser, loadPage, expectConnects } = await startTraveller();
+  const { page, moveUser, loadPage, expectConnects } = await startTraveller();
   await loadPage();
   await expectConnects("end");
-  moveUser(1.4);
+  // A page that is still measuring its RTT would notice the move, and store another site.
+  await page.goto("about:blank");
+  moveUser(1);
   await loadPage();
   await expectConnects("end", "middle");
 });
@@ -79,6 +81,9 @@ test("a tab that wakes elsewhere finds its nearest site, whether or not its conn
   moveUser(0);
   for (const proxy of proxies) proxy.resetConnections();
   await expect.poll(() => page.evaluate(() => app.client.endpoint?.site)).toBe("seed");
+  // Until its search has ended, the client takes "seed" for the site of a failover.
+  const readStorage = () => page.evaluate(() => JSON.stringify(Object.values(localStorage)));
+  await expect.poll(readStorage).toContain("seed");
   moveUser(1);
   await page.evaluate(() => dispatchEvent(new Event("online")));
   await expect.poll(() => page.evaluate(() => app.client.endpoint?.site)).toBe("middle");
