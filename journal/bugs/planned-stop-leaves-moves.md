@@ -43,7 +43,15 @@ but the removed voter and the copy of the stopped disk already exhaust the fault
 In `model/recovery`, the former rule is blocked one step after a removal. The new one holds when the removed voter has taken part in a move (1,131,576 states), when a move follows a resumption without it (2,233,082), and in 300,000 random walks.
 A search with the removal at any point of that move was abandoned at 30 million states, without a violation. The script then read 43 of 43 documents. The fix has no cost.
 
+A further independent test still found 11 to 154 of 1,024 home shards blocked, in four of seven such stops. Nodes exit in turn, so one of the last leaves its token with just two voters. If the absent node was one of them,
+only one holder confirmed, and the shard needs all three of its remaining voters. The model had stopped all voters at once. Its liveness check now also stops them in turn, which blocked the former rule.
+
+By the same argument, one confirming holder now suffices beside a removed voter. That holds in the two searches above, and in four that start from a token with two holders (up to 363,311 states). With no holder required, the first of those finds two owners in 8 steps.
+
 ## Still open
+
+In some stops within a second of a removal, a few nodes exit at once, and the others still own groups at `stop_timeout`, as they do in 0.4.0. In one such run with the fixes above, 12 of 110 documents were then blocked.
+Repairs that have just started probably lose their quorum, but no trace has confirmed that. `TestDocumentServesWithoutOneNodeIfVotersExitDuringAMoveOfItsHomeShard` builds that state directly, and is expected to fail.
 
 A home shard of three voters, as with three or four failure domains, waits for all of them. Two rules were tried in `model/recovery`.
 

@@ -63,9 +63,12 @@ func (m *model) canResumeByLastBoot(s *state, asker int) bool {
 	n := &s.nodes[asker]
 	current, applied := &n.survey, &s.entries[n.applied]
 	unconfirmed := applied.members &^ (current.confirmers &^ current.lost) &^ makeSingleton(asker)
-	maxUnconfirmedCount := 1 + m.extraUnconfirmedCount
+	maxUnconfirmedCount, minHolderCount := 1+m.extraUnconfirmedCount, 2
 	if m.isShard && unconfirmed&(s.listRemovedNodes()|n.knownRemovals) != 0 && !m.needsRemovedVoter {
 		maxUnconfirmedCount++
+		if !m.needsTwoHoldersAfterRemoval {
+			minHolderCount--
+		}
 	}
 	if m.bootLimit == 0 || n.token == 0 || current.newest != n.applied || applied.kind != kindSettled || applied.members.countNodes() < 3 ||
 		unconfirmed.countNodes() > maxUnconfirmedCount {
@@ -78,9 +81,9 @@ func (m *model) canResumeByLastBoot(s *state, asker int) bool {
 		m.learnRecord(s, asker, s.homeRecord, true)
 		return n.replicaID != noEntry && current.newest == n.applied && m.registerStop(s, asker)
 	}
-	// Each way to recover must have been seen by two of the confirmers, because one may have an old disk too.
+	// Each way to recover must have been seen by two of the confirmers, because one may have an old disk too. A removed voter exhausts that bound.
 	holders := s.listTokenHolders(asker)
-	hasUnseenToken := applied.hasQuorum(holders|makeSingleton(asker)) && (holders&^unconfirmed).countNodes() < 2
+	hasUnseenToken := applied.hasQuorum(holders|makeSingleton(asker)) && (holders&^unconfirmed).countNodes() < minHolderCount
 	hasPendingMove := s.getConfiguration(n.last) != n.applied
 	for peer := range current.confirmers.iterateNodes {
 		hasPendingMove = hasPendingMove || s.getIndex(s.getConfiguration(current.reportedLast[peer])) > applied.index
@@ -102,15 +105,19 @@ func (m *model) isBlockedAfterFullStop(s *state, voters nodeSet) bool {
 		}
 	}
 	for absent := range voters.iterateNodes {
-		m.scratch = *s
-		for voter := range voters.iterateNodes {
-			m.exchangeFences(&m.scratch, voter, voters)
-		}
-		for voter := range voters.iterateNodes {
-			m.performCleanStop(&m.scratch, voter, 0)
-		}
-		if !m.canBecomeWritable(&m.scratch, voters&^makeSingleton(absent), true) {
-			return true
+		// The voters that stop in turn leave their tokens with those that still run.
+		for _, running := range []nodeSet{0, voters} {
+			m.scratch = *s
+			for voter := range voters.iterateNodes {
+				m.exchangeFences(&m.scratch, voter, voters)
+			}
+			for voter := range voters.iterateNodes {
+				running &^= makeSingleton(voter)
+				m.performCleanStop(&m.scratch, voter, running)
+			}
+			if !m.canBecomeWritable(&m.scratch, voters&^makeSingleton(absent), true) {
+				return true
+			}
 		}
 	}
 	return false
@@ -133,6 +140,7 @@ func listLastBootExperiments() (experiments []experiment) {
 	}
 	const documentScope, shardScope = "ABC boots=2 stops=1 rollbacks=2 edits=1 no-crashes", "ABCDE shard boots=2 stops=5 rollbacks=2 edits=1 no-crashes"
 	const shardMoveScope = "ABCDE>ABCDF shard boots=2 stops=1 rollbacks=2 no-crashes narrow"
+	const removalMoveScope = shardMoveScope + " removals=1"
 	tokenStop := []string{"A stops cleanly, leaves its token with BE and"}
 	fullStopPrefix := append(stopAll("ABCDE"),
 		"A resumes by its last boot with answers from BCE", "B resumes by its last boot with answers from ACE", "E resumes by its last boot with answers from ABC")
@@ -145,6 +153,7 @@ func listLastBootExperiments() (experiments []experiment) {
 	addSearch("ablation, two voters of a home shard missing", "ABCDE shard boots=2 stops=1 rollbacks=1 edits=1 no-crashes", obsoleteOwner, stopAll("A"), func(r *rules) { r.extraUnconfirmedCount = 1 })
 	addSearch("ablation, a token that one confirmer holds", shardMoveScope, obsoleteOwner, tokenStop, func(r *rules) { r.ignoresUnseenToken = true })
 	addSearch("ablation, a removed voter counts as the absent one", "ABCDE shard boots=2 removals=1 no-crashes", blockedAfterFullStop, nil, func(r *rules) { r.needsRemovedVoter = true })
+	addSearch("ablation, two holders after a removal", "ABCDE shard boots=2 removals=1 no-crashes", blockedAfterFullStop, nil, func(r *rules) { r.needsTwoHoldersAfterRemoval = true })
 	addSearch("a removed voter and an absent one", "ABCDE shard boots=2 removals=1 no-crashes", "", nil, keepRules)
 	addSearch("a document", documentScope, "", nil, keepRules)
 	addSearch("a document after a full stop", "ABC boots=2 stops=3 rollbacks=2 wipes edits=1", "", stopAll("ABC"), keepRules)
@@ -166,6 +175,11 @@ func listLastBootExperiments() (experiments []experiment) {
 		{"ABCDE>ABCDF shard boots=2 stops=4 removals=1 rollbacks=2 no-crashes narrow", slices.Concat([]string{"FAULT: E is destroyed"}, stopAll("ABCD"), []string{
 			"A resumes by its last boot with answers from BD", "B resumes by its last boot with answers from AD", "D resumes by its last boot with answers from AB",
 		})},
+		// A boot has used a token whose holders are B and either the removed voter or the absent one.
+		{removalMoveScope, slices.Concat(tokenStop, []string{"A resumes by its token with answers from BE$"}, shardMove[:3], []string{"FAULT: E is destroyed"})},
+		{removalMoveScope, slices.Concat(tokenStop, []string{"A resumes by its token with answers from BE$"}, shardMove[:3], []string{"FAULT: D is destroyed"})},
+		{removalMoveScope, slices.Concat([]string{"FAULT: D is destroyed"}, tokenStop)},
+		{"ABCDE shard boots=2 stops=1 removals=1 removed-runs rollbacks=2 edits=1 no-crashes", tokenStop},
 		{shardMoveScope, slices.Concat(tokenStop, []string{"A resumes by its token with answers from BE$"}, shardMove)},
 		{"ABCDE>ABCDF shard boots=2 stops=5 rollbacks=2 no-crashes narrow", slices.Concat(fullStopPrefix, shardMove)},
 	} {

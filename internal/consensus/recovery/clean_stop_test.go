@@ -119,7 +119,7 @@ func TestLastBootVerdict(t *testing.T) {
 		{document, "cc--", "", resumeRefused}, {document, "-", "", resumeRefused},
 		{shard, "ccc-", "", resumeAllowed}, {shard, "ccc-", "E", resumeAllowed}, {shard, "ccc-", "BCE", resumeAllowed},
 		{shard, "ccc-", "BE", resumeRefused}, {shard, "ccb-", "", resumeRefused}, {shard, "c-", "", resumeRefused},
-		{shard, "ccr-", "", resumeAllowed}, {shard, "ccr-", "BCE", resumeAllowed}, {shard, "ccr-", "BE", resumeRefused},
+		{shard, "ccr-", "", resumeAllowed}, {shard, "ccr-", "BCE", resumeAllowed}, {shard, "ccr-", "BE", resumeAllowed}, {shard, "ccr-", "DE", resumeRefused},
 		{shard, "ccl-", "", resumeRefused}, {shard, "crr-", "", resumeRefused}, {shard, "cbr-", "", resumeRefused}, {document, "ccr-", "", resumeRefused},
 	} {
 		configuration := newConfiguration("ABCDE"[:1+len(c.answers)])

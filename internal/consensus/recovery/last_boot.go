@@ -20,7 +20,7 @@ func (l *lastStop) mayResumeByLastBoot() bool { return l.record.GetStartCount() 
 func (l *lastStop) evaluateLastBoot(key string, state *wire.ReplicaState, answers round, isRemoved func(*wire.Node) bool) resumeVerdict {
 	configuration := state.Record.Configuration
 	var unconfirmedCount, confirmingHolderCount int
-	maxUnconfirmedCount := 1
+	maxUnconfirmedCount, minHolderCount := 1, 2
 	for _, member := range configuration.Members {
 		report := answers.findReport(member.ReplicaId)
 		switch {
@@ -31,7 +31,7 @@ func (l *lastStop) evaluateLastBoot(key string, state *wire.ReplicaState, answer
 			unconfirmedCount++
 			// A removed voter exhausts the fault bound, so one confirmer that has seen a later boot suffices.
 			if location.IsShardKey(key) && isRemoved(member.Node) {
-				maxUnconfirmedCount = 2
+				maxUnconfirmedCount, minHolderCount = 2, 1
 			}
 		case l.isHolder(member):
 			confirmingHolderCount++
@@ -44,7 +44,7 @@ func (l *lastStop) evaluateLastBoot(key string, state *wire.ReplicaState, answer
 	case !location.IsShardKey(key):
 		return resumeNeedsHomeShard
 	// A home shard has no other group at which to register, and two of its former voters may have old disks.
-	case len(configuration.Members) < minShardVoterCount || hasUsableToken && confirmingHolderCount < 2:
+	case len(configuration.Members) < minShardVoterCount || hasUsableToken && confirmingHolderCount < minHolderCount:
 		return resumeRefused
 	default:
 		return resumeAllowed

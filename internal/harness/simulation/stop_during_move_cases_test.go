@@ -101,7 +101,36 @@ func TestDocumentServesAfterAStopOfFourFailureDomainsWithoutOneNode(t *testing.T
 	knownbug.ExpectFailure(t, symptom)
 }
 
+func TestDocumentServesWithoutOneNodeIfVotersExitDuringAMoveOfItsHomeShard(t *testing.T) {
+	s := newScript(t)
+	voters, owner := s.listShardVoters(), s.loadShardOwner()
+	s.startShardMove(owner, append(slices.Clone(voters[:4]), s.getNode("G"))...)
+	s.runUntilStep(stepAddLearners, anySite, anySite)
+	followers := slices.DeleteFunc(voters, func(node *world.Node) bool { return node == owner })
+	for _, node := range followers[:3] {
+		isHalted := false
+		node.Do(func() { getFabric(node).Halt(func() { isHalted = true }) })
+		s.runUntil(func() bool { return isHalted })
+		node.Crash()
+	}
+	s.stopAllNodes(false)
+	s.startAllExcept(followers[3])
+	isAcknowledged := s.startWrite("A")
+	s.runFor(15 * time.Second)
+	var symptom error
+	if !isAcknowledged() {
+		symptom = errors.New("the document is unavailable, although only one node is absent")
+	}
+	knownbug.ExpectFailure(t, symptom)
+}
+
 func TestDocumentServesWithoutOneNodeAfterAStopThatFollowsARemoval(t *testing.T) {
+	for name, isSequential := range map[string]bool{"nodes exit together": false, "nodes exit in turn": true} {
+		t.Run(name, func(t *testing.T) { checkStartAfterRemoval(t, isSequential) })
+	}
+}
+
+func checkStartAfterRemoval(t *testing.T, isSequential bool) {
 	s := newScript(t)
 	s.dropStep(stepReserve, anySite, anySite) // The stop comes before the repair of the home shard.
 	voters := slices.DeleteFunc(s.listShardVoters(), func(node *world.Node) bool { return slices.Contains(s.getNodes("ABC"), node) })
@@ -111,7 +140,7 @@ func TestDocumentServesWithoutOneNodeAfterAStopThatFollowsARemoval(t *testing.T)
 	s.monitor.NoteDeclaredLost(lost, operator)
 	operator.Do(func() { getFabric(operator).Membership().DeclareLost(lost.Self.Site, lost.Self.Name, nil) })
 	s.runFor(time.Second)
-	s.stopAllNodes(false)
+	s.stopAllNodes(isSequential)
 	s.startAllExcept(lost, absent)
 	isAcknowledged := s.startWrite("A")
 	s.runFor(15 * time.Second)
