@@ -13,11 +13,13 @@ Mostly there was no limit, and the tenant still started only 0.01 to 0.3 cores. 
 | Light tenants do not count toward that load | The same beside 200 typists | 0.20 | Above 0.33 |
 | A timer starts one core's worth of the time since it was set, and only charged cost counts | Cores without a limit, with timers 40 ms late | 0.07 | 1 |
 | An open costs 100 µs, and the router charges a creation | Editors' opens in 4 ms of cost | 14 | 40 |
-| Up to 10 ms of a share's wait is the delay of repairs, moves and background work | Cores of repairs during a flood | 0.14 | 0.05 |
+| Up to 10 ms of a share's wait is the delay of repairs and moves | Cores of repairs during a flood | 0.14 | 0.05 |
 | A sender's window starts at a quarter of what its peer has served | 12,000 requests through six sites to an owner with a delay of 40 ms | 9.8 s | 2.4 s |
 | A window doubles after 1 s without a mark | The same through one distant site that has an earlier window | 7.7 s | 4.8 s |
 
 We have no real run of one rule alone. The windows were a surprise: they show as `routing` in a slow request, and with the other rules in place they still cost up to four times the share's own time.
+
+The wait first counted for background work too, which [made the feed late](../bugs/feed-lags-behind-a-flood.md). The real runs below had that rule.
 
 The counted wait is bounded so that a lasting flood cannot stop repairs. So a tenant can still be limited while repairs run, at their reduced pace. A node also cannot slow the repairs that other nodes send it.
 And a tenant can be limited while the loop has idle time, because [a node that is always busy is not prompt](tenant-shares.md#the-nodes-own-work).

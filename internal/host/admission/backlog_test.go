@@ -68,6 +68,15 @@ func TestRepairsYieldToWorkThatWaitsForItsShareButContinue(t *testing.T) {
 	require.False(t, loop.IsBusy(), "the wait is no delay of other tenants")
 }
 
+func TestWaitForAShareDoesNotSlowDownBackgroundWork(t *testing.T) {
+	loop := newTestLoop()
+	loop.startTypist(typingTenant)
+	loop.startFlood(floodingTenant, 1000)
+	loop.runFor(3*time.Second, 0)
+	require.GreaterOrEqual(t, loop.GetDelay(admission.Move), 10*time.Millisecond)
+	require.Less(t, loop.GetInterval(admission.Background, time.Millisecond), 32*time.Millisecond)
+}
+
 func TestBacklogWithoutALimitStartsAtTheRateOfOneCore(t *testing.T) {
 	const backlogCost, timerLateness = time.Second, 40 * time.Millisecond
 	loop, startedCost := newTestLoop(), time.Duration(0)

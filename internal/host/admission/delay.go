@@ -10,8 +10,9 @@ const (
 	idleDelay = 2 * time.Millisecond
 	// averagingPeriod is the time constant of meanDelay.
 	averagingPeriod = 500 * time.Millisecond
-	// maxCountedShareWait is how much of a tenant's wait for its share counts as the delay of the classes from Repair on. These
-	// thus yield to every client, but a lasting flood still leaves repairs a twentieth of a core.
+	// maxCountedShareWait is how much of a tenant's wait for its share counts as the delay of Repair and Move. These
+	// thus yield to every client, but a lasting flood still leaves repairs a twentieth of a core. It is no delay of Background,
+	// which would then run at 1/64 of its speed, and miss the deadlines of the change feed and the archive.
 	maxCountedShareWait = 10 * time.Millisecond
 )
 
@@ -73,7 +74,7 @@ func (c *Controller) getWait(class Class, now time.Duration) time.Duration {
 
 func (c *Controller) getDelay(class Class, now time.Duration) time.Duration {
 	delay := c.meanDelay.getValue(now)
-	if class >= Repair && now < c.shareWaitEndsAt {
+	if (class == Repair || class == Move) && now < c.shareWaitEndsAt {
 		delay = max(delay, maxCountedShareWait)
 	}
 	for other := range class + 1 {
