@@ -70,6 +70,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [client-expiry.md](decisions/client-expiry.md): forgetting past clients without applying a retry twice.
 - [final-answers.md](decisions/final-answers.md): keeping an abandoned attempt from taking effect after its request was answered.
 - [page-fragments.md](decisions/page-fragments.md): letting acks overtake the download of a large page.
+- [writes-before-repairs.md](decisions/writes-before-repairs.md): ranking a tenant's writes above repairs and moves after a heal.
 - [tenant-shares.md](decisions/tenant-shares.md): keeping one tenant's flood from delaying the others.
 - [one-deadline.md](decisions/one-deadline.md): a first byte within 5 s for work of any size.
 - [slow-request-log.md](decisions/slow-request-log.md): explaining a slow request in one log line.
@@ -93,6 +94,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [joining-cost.md](decisions/joining-cost.md): forming a large cluster on few cores.
 - [spill.md](decisions/spill.md): when a busy site sends clients and documents to its neighbours.
 - [convergence.md](decisions/convergence.md): changing the number of replicas, rebalancing a site and draining without a coordinator.
+- [early-repairs.md](decisions/early-repairs.md): whether the repairs after a short outage should start later.
+- [emptied-disks.md](decisions/emptied-disks.md): refilling an emptied disk in batches.
 - [repair-batches.md](decisions/repair-batches.md): repairing and returning closed documents in batches, and the small ones without loading them.
 - [home-shard-owners.md](decisions/home-shard-owners.md): a busy owner hands home shards to their other voters.
 - [closed-documents.md](decisions/closed-documents.md): keeping closed documents near their editors through months of outages.
@@ -122,6 +125,7 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [client-admission.md](decisions/client-admission.md): keeping floods, crowds and slow clients within a node's CPU time and memory.
 - [idle-connections.md](decisions/idle-connections.md): connections without goroutines, large Yjs rooms, and the distance to Hocuspocus.
 - [subjects-and-tokens.md](decisions/subjects-and-tokens.md): what a token's subject owns, and which clock checks its expiry.
+- [typists-first.md](decisions/typists-first.md): letting typists fail over ahead of a crowded node's other clients.
 - [crowds.md](decisions/crowds.md): the start, the readiness and the failover of a site with tens of thousands of clients.
 - [standby-connections.md](decisions/standby-connections.md): a second connection for a fast failover of listeners and y-websocket, and what it costs.
 - [client-failover.md](decisions/client-failover.md): when a client library leaves a silent node.
@@ -168,6 +172,8 @@ describes the code at the time of its decision. [The documentation](../README.md
 - [tcp-emulation.md](decisions/tcp-emulation.md): packet loss and congestion windows, compared with the kernel.
 - [bench-design.md](decisions/bench-design.md): how the bench measures and checks 45 million edits.
 - [workday.md](decisions/workday.md): an eleventh of the workday and the bad day, and what to fix before the full size.
+- [steady-tail.md](decisions/steady-tail.md): what a node adds to an ack without a fault.
+- [recovery-scenarios.md](decisions/recovery-scenarios.md): the hardest faults of the full size on one machine, against 0.4.0.
 - [full-size.md](decisions/full-size.md): the workday and the bad day with 20 million documents, and where their time goes.
 - [cost-of-0.4.1.md](decisions/cost-of-0.4.1.md): the main job before and after the fixes of 0.4.1.
 - [catalog.md](decisions/catalog.md): the catalog of replicas, its indexes, and the queue of repair.
@@ -188,6 +194,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A restore from the archive gave another state, and said that it was right](bugs/archive-gives-another-state.md)
 - [The audit accepted `already_applied` too early, and ran only with tokens](bugs/audit-accepts-early-trim.md)
 - [The audit sometimes trimmed no window](bugs/audit-misses-trimmed-windows.md)
+- [Uploads that ranked as reads starved clients' reads](bugs/awaited-uploads-starve-reads.md)
 - [Peers ignored the cursor of a new provider for the same Y.Doc (partly open)](bugs/awareness-clock-restarts.md)
 - [A restarted node could give an edit the time of the previous one](bugs/backdated-edit-after-a-restart.md)
 - [A stored Yjs update with reused IDs was deleted or garbled in the background](bugs/background-yjs-id-conflict.md)
@@ -198,14 +205,16 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A backup or restore retried an overloaded document for ever](bugs/backup-retries-overload-for-ever.md)
 - [Backups and restores timed out on a slow link](bugs/backup-timeout-on-slow-link.md)
 - [Two differences in one transaction turned emoji into U+FFFD](bugs/batched-differences-corrupt-emoji.md)
+- [The bench's users were a handful of tenants](bugs/bench-users-share-subjects.md)
 - [A node with a blocked event loop and contended CPUs answers after 10 s](bugs/blocked-loop-answers-late.md)
 - [A broken archive looked healthy, or gave no cause](bugs/broken-archive-looks-healthy.md)
 - [A browser repeated a snapshot, and its first copy overwrote a later one](bugs/browser-repeats-snapshot.md)
+- [Status counted a busy node as unreachable, and its documents as unavailable](bugs/busy-node-counted-as-unreachable.md)
 - [A busy page skipped its stored edits](bugs/busy-page-skips-stored-edits.md)
 - [Healthy nodes were bypassed after a continent had returned](bugs/bypassed-after-a-heal.md)
 - [A bypassed voter with the only complete log never campaigned](bugs/bypassed-voter-never-campaigns.md)
 - [`BIVANE_CA_FILE` replaced the peer authority](bugs/ca-file-variable.md)
-- [A sync step 2 with a gap stores half of a change (open)](bugs/cache-gap-stores-half-of-a-change.md)
+- [A sync step 2 with a gap stored half of a change (partly open)](bugs/cache-gap-stores-half-of-a-change.md)
 - [A cache with a gap deleted saved content](bugs/cache-with-a-gap.md)
 - [After a revival, a repeated deletion registered nothing](bugs/cached-deletion-not-registered.md)
 - [A certificate with a byte order mark was refused](bugs/certificate-with-byte-order-mark.md)
@@ -219,10 +228,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Another subject could take a client ID](bugs/client-id-ownership-expired.md)
 - [The close code 1000 confirmed updates that were discarded](bugs/close-code-without-proof.md)
 - [Sessions and requests outlived client.close()](bugs/close-waits-for-token.md)
+- [A closed voter could report a log without its last append](bugs/closed-voter-reports-an-old-tail.md)
 - [The departure of a crowd blocked the event loop](bugs/closing-sessions-is-quadratic.md)
 - [Concurrent cold reads filled a link and never finished](bugs/cold-read-collapse.md)
 - [A commit waits for a throttled transfer](bugs/commit-waits-for-throttled-transfer.md)
 - [A Yjs snapshot with every update was refused](bugs/complete-yjs-snapshot-refused.md)
+- [An attempt of a copy got 409 beside another one](bugs/concurrent-copy-is-refused.md)
 - [Concurrent edits doubled a saved emoji, or cancelled its deletion](bugs/concurrent-edits-double-saved-emoji.md)
 - [Concurrent Yjs requests took a node to 3.4 times its `memory_mb`](bugs/concurrent-yjs-requests-exceed-memory.md)
 - [No open finishes on very slow uplinks (open)](bugs/congestion-collapse.md)
@@ -231,7 +242,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A copy that stops before its reservation blocks its target](bugs/copy-blocks-target-before-reservation.md)
 - [A copy discards an acknowledged edit](bugs/copy-discards-acknowledged-edit.md)
 - [An edit to a copy is dropped, or is in its log twice](bugs/copy-inherits-client-windows.md)
-- [A copy keeps an earlier state of a subdocument](bugs/copy-keeps-stale-subdocument.md)
+- [A copy kept an earlier state of a subdocument](bugs/copy-keeps-stale-subdocument.md)
 - [A copy loses its source's residency](bugs/copy-loses-residency.md)
 - [A copy's subdocuments are empty](bugs/copy-omits-subdocuments.md)
 - [TypeScript's `create` returned false for a document that the call had created](bugs/create-returns-false-after-retry.md)
@@ -241,6 +252,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A provider was editable or saved without proof](bugs/deleted-subdocument-is-editable.md)
 - [Deleted Yjs text stayed readable](bugs/deleted-yjs-text-stays-readable.md)
 - [A repeated DELETE got 204, and the only PUT of a new ID got 200](bugs/deletion-and-creation-answers.md)
+- [A deletion waited for the uploads of all other documents](bugs/deletion-behind-other-uploads.md)
 - [Deleting an ID did not erase its kept replicas in a home shard that 4039bb0 had revived](bugs/deletion-keeps-unregistered-replicas.md)
 - [Deleted documents could not be restored, or came back](bugs/deletion-loses-unarchived-edits.md)
 - [A compaction that did not fit blocked every erasure](bugs/deletion-on-low-disk.md)
@@ -254,6 +266,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A divided Yjs update showed half of a change](bugs/divided-yjs-update.md)
 - [Three `bivane doc` commands did something other than what they reported](bugs/doc-command-reports.md)
 - [Limits that were documented after a failing run (open)](bugs/documented-limits.md)
+- [A test of slow downloads reset a provider's second connection](bugs/download-test-resets-second-connection.md)
+- [A drain and the check of labels ignored the spool](bugs/drain-ignores-spool.md)
 - [The wait for a drain never ended while replicas could not move](bugs/drain-waits-for-ever.md)
 - [A drain waits silently while another site is full](bugs/drain-waits-for-full-site.md)
 - [A drain or a repair waited for a label without naming it](bugs/drain-waits-for-label.md)
@@ -281,6 +295,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A modified map value from a cache was reported as an ID conflict](bugs/false-yjs-id-conflict.md)
 - [A fault with pauses above 40 s moved its documents each time](bugs/fault-with-long-pauses.md)
 - [The change feed discarded its progress during an outage](bugs/feed-discards-progress.md)
+- [The change feed lags behind another tenant's flood](bugs/feed-lags-behind-a-flood.md)
 - [A partial partition of an owner keeps its edits out of the feed](bugs/feed-lags-behind-a-partial-partition.md)
 - [The change feed lags while a home shard has no quorum](bugs/feed-lags-without-a-home-shard.md)
 - [The change feed missed a snapshot of the same seq and size](bugs/feed-misses-equal-size-snapshot.md)
@@ -315,6 +330,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [An HTTP request in a callback of the Go library never left a silent node](bugs/go-request-in-callback.md)
 - [Idle sockets held every handshake slot of the peer port](bugs/handshake-slots.md)
 - [Status called a node without any token key healthy](bugs/healthy-without-token-keys.md)
+- [A heartbeat reset a client's reconnect spread](bugs/heartbeat-reset-the-spread.md)
 - [A full disk kept owners loaded, and its replicas caught up late](bugs/held-append-keeps-owner-loaded.md)
 - [A stopping node discarded the updates of a y-websocket client that has left](bugs/held-yjs-update-discarded-at-stop.md)
 - [A held y-websocket change was discarded while an earlier one was being retried](bugs/held-yjs-update-discarded-behind-retried-one.md)
@@ -370,6 +386,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The answers to a move were not final](bugs/move-answers.md)
 - [Documents moved onto nodes that a drain had reported as drained](bugs/move-onto-drained-node.md)
 - [A nearly full node never reclaimed deleted data](bugs/nearly-full-disk-never-reclaims.md)
+- [A change of the network during a search was lost](bugs/network-change-during-a-search.md)
 - [A new request takes the result of an earlier, equal one](bugs/new-request-takes-an-earlier-result.md)
 - [The tombstone of an unregistered newer document blocked moves of the registered one](bugs/newer-tombstone-blocks-moves.md)
 - [The next editor received deleted Yjs text (partly open)](bugs/next-editor-receives-deleted-text.md)
@@ -378,7 +395,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [With five replicas and four failure domains, an empty disk was not refilled](bugs/no-repair-without-fifth-domain.md)
 - [One node without token keys turned authorization off](bugs/node-without-token-keys.md)
 - [A nested subdocument's draft was lost when its parent was moved during its own transaction](bugs/observer-move-drops-nested-draft.md)
-- [A Yjs client's offline paste reaches later clients (open)](bugs/offline-deleted-text-is-relayed.md)
+- [A Yjs client's offline paste reached later clients](bugs/offline-deleted-text-is-relayed.md)
 - [An edit from a page that never connected was reported as expired](bugs/offline-edit-reported-expired.md)
 - [Text that was pasted and deleted offline reached a later reader](bugs/offline-paste-is-sent.md)
 - [After an offline reload, typing went into an old state of the draft and was deleted](bugs/offline-reload-shows-old-draft.md)
@@ -414,7 +431,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Queued native requests ran after their token had expired](bugs/queued-request-outlives-token.md)
 - [A backup omitted documents at a site with two nodes](bugs/queued-transfer-behind-router.md)
 - [A restore or a revival discarded the queued updates of clients that had left](bugs/queued-update-discarded-in-new-history.md)
-- [A queued update is on one disk (open)](bugs/queued-update-has-one-copy.md)
+- [A queued update was on one disk](bugs/queued-update-has-one-copy.md)
 - [A node without any token key stayed ready](bugs/ready-without-token-keys.md)
 - [A y-websocket client that reconnected lost the cursors of idle providers](bugs/reconnect-hides-provider-cursors.md)
 - [A refresh could add a subject to a session](bugs/refresh-adds-subject.md)
@@ -446,6 +463,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A repeated `append --lines` compared another subject's edits](bugs/repeated-lines-of-another-subject.md)
 - [A restore that was repeated after a shard revival gave a document two owners](bugs/repeated-restore-gives-two-owners.md)
 - [An owner that a batch of repairs has replaced is not told](bugs/replaced-owner-is-not-told.md)
+- [A restore failed for changes that a revival had not discarded](bugs/replaced-snapshot-passes-for-discarded.md)
 - [Replaced snapshots of one seq stay in the log](bugs/replaced-snapshots-stay-in-log.md)
 - [A saved y-websocket update is not replayed into a document that barely fits](bugs/replay-skips-reload-queue.md)
 - [Waiting requests stop the edits of their connection](bugs/requests-stop-connection.md)
@@ -484,10 +502,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A revived open document was listed as empty](bugs/revived-document-listed-as-empty.md)
 - [A revived home shard never learned of the creations and moves that it had missed](bugs/revived-shard-misses-documents.md)
 - [A revocation ended the session of a user who still got tokens](bugs/revocation-ends-entitled-session.md)
-- [Two ways past a revocation (open)](bugs/revocation-has-gaps.md)
+- [Two ways past a revocation](bugs/revocation-has-gaps.md)
 - [Many revocations of one subject froze a node](bugs/revocations-block-event-loop.md)
 - [The overlay formed two rings that never merged](bugs/rings-that-never-merge.md)
 - [A room opens before its node knows of the document's label (partly open)](bugs/room-opens-before-its-label-is-known.md)
+- [A room loaded its document without the memory budget](bugs/room-skips-memory-budget.md)
 - [A process that keeps writing takes the disk reserve (open)](bugs/runaway-writer-takes-reserve.md)
 - [One broken link let `remove --lost` remove a running node](bugs/running-node-removed-as-lost.md)
 - [A node was `safe_to_stop` in a report that listed its co-voter as unreachable](bugs/safe-to-stop-beside-unreachable-voter.md)
@@ -525,6 +544,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [Late fragments of an earlier connection entered another request](bugs/spliced-payload.md)
 - [A stale replica suspended an intact document, and an older tombstone then hid it](bugs/stale-replica-suspends-intact-document.md)
 - [A stalled upload blocked the next restore](bugs/stalled-restore-upload.md)
+- [A busy node ended its standbys when they were needed](bugs/standby-closed-by-a-busy-notice.md)
 - [State vectors were outside the memory budget](bugs/state-vectors-exceed-budget.md)
 - [Status advises `bivane restore` for an abandoned copy (open)](bugs/status-advises-restore-for-a-copy.md)
 - [Status omitted a document whose replicas had all vanished in rollbacks](bugs/status-after-rollbacks.md)
@@ -572,6 +592,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [The TypeScript library took already_applied as proof for other bytes](bugs/typescript-already-applied-without-proof.md)
 - [The TypeScript library reported an applied edit as refused](bugs/typescript-applied-edit-reported-refused.md)
 - [A node with an unconfirmed clock ended a y-websocket client that had a valid token](bugs/unconfirmed-clock-ends-y-websocket.md)
+- [Status counts some under-replicated splits twice (open)](bugs/under-replicated-splits-counted-twice.md)
 - [An undo turned a saved emoji into U+FFFD](bugs/undo-corrupts-saved-emoji.md)
 - [An undo from a former bucket fails for documents that have changed since](bugs/undo-from-former-bucket.md)
 - [An undo omits a document that was empty at its time](bugs/undo-omits-empty-document.md)
@@ -588,9 +609,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [updateYDoc spread a format, invited a double change, and dropped subdocuments](bugs/update-ydoc.md)
 - [The upgrade steps did not say to check for absent nodes](bugs/upgrade-steps-omit-absent-node.md)
 - [A node that had missed the finalization stayed refused after its upgrade](bugs/upgraded-absent-node-stays-refused.md)
+- [The uplink's rate fell to 40% with distant references](bugs/uplink-rate-after-a-longer-path.md)
 - [A revoked user's upload was stored](bugs/upload-outlasts-revocation.md)
+- [Uploads blocked the links to an archiver](bugs/uploads-block-an-archivers-links.md)
 - [A version was 200 without its edits](bugs/version-read-gets-snapshot.md)
 - [A viewer hides the awareness state of another subject (open)](bugs/viewer-hides-awareness.md)
+- [A voter's transfer waits behind moves, and a document has no quorum](bugs/voter-waits-behind-moves.md)
 - [Queued native requests took a node's memory budget](bugs/waiting-requests-take-memory.md)
 - [A room that waits for a dependency keeps its node over budget](bugs/waiting-room-exceeds-budget.md)
 - [Checks of load and failovers had been weakened](bugs/weakened-load-checks.md)
@@ -598,6 +622,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A wiped node that is its own only seed took itself for the cluster](bugs/wiped-seed-ready-too-early.md)
 - [Broadcasts, listings, version reads and HTTP requests had no tenant share](bugs/work-without-a-tenant-share.md)
 - [A writer among many misses the first broadcasts](bugs/writer-misses-first-broadcasts.md)
+- [One tenant's writes waited for their share for over 10 s after a heal](bugs/writes-wait-for-their-share-after-a-heal.md)
 - [A y-websocket client in Node never syncs a document above 100 MiB (open)](bugs/ws-message-limit.md)
 - [After a revival, a node discarded a y-websocket user's next update](bugs/y-websocket-author-of-another-history.md)
 - [A y-websocket client reconnected for ever without a close code](bugs/y-websocket-reconnects-without-close-code.md)

@@ -194,10 +194,104 @@ Each host's CPU use and steal during the run, in percent and in the order of the
 The filter's key is a function of the stored key, and older tables must keep theirs. Every release has drawn odd storage IDs, so even ones are free. The first rule, "any even ID", failed the test of the released
 formats, whose synthetic stores have even IDs. The rule is now "even, and in the shards' own range". An in-memory filter for each shard was rejected: it needs a scan at each start, and does nothing for keys that exist.
 
+## Release 0.4.1
+
+The layout is that of the release candidate above, with the site map of Cloudflare's points of presence. Each user now has its own subject. The hosts were the 96 with the least steal of 112 to 138.
+Each column is one run. 0.4.0 was not run again at this size, so the gains include that correction of the bench, and other hosts. [The smaller scenarios](recovery-scenarios.md) compare the releases under one bench, and
+[the limiter](writes-before-repairs.md), [the failover](typists-first.md), [mass opens](mass-opens.md), [emptied disks](emptied-disks.md) and [the census](steady-tail.md) have each change's own gain.
+
+| Workday | 0.4.0 | e6dd9c0e: the limiter and the failover | 34873ddb: all changes for speed | bound |
+|---|---|---|---|---|
+| Steal, median and most | 5% and 28% | 8% and 25% | 4.5% and 62% | |
+| Longest recovery, s; the second longest | 25 | 31.7; 3.1 | 11.6; 4.7 | 10, **missed** |
+| Writes that missed P5, of 163,000 | 12,611 | 1 | 1 | 0 |
+| Ack p50, p99 and p99.9, ms | 23.5, 240, 1,216 | 20, 178, 351 | 20.5, 196, 475 | 20, 170, 400, **missed** |
+| Typists' failover p99, ms | 3,016 | 754 | 844 | 800, met once |
+| False failovers; unavailable splits | 1; 2 | 10; 0 | 282; 0 | 0, **missed**; 0 |
+| Deletions, p90 and longest, s | | 28 and 157 | 3.4 and 26 | |
+| Node CPU for an edit, µs | 1,328 | 1,181 | 1,291 | |
+
+| Bad day | 0.4.0 | 4877d856, with [paced repairs](early-repairs.md) | 34873ddb | bound |
+|---|---|---|---|---|
+| Steal, median and most | 4% and 32% | 4% and 27% | 4% and 53% | |
+| Longest recovery, s | 27 | 5.8 | 8.2 | 10 |
+| Writes that missed P5, of 342,000 | 20,361 | 0 | 0 | 0 |
+| Ack p99 of documents that no fault hit, ms | 396 | 242 | 400 | 250, **missed** by the later build |
+| False failovers; unavailable splits | 0; 2 | 27; 0 | 19; 0 | 0, **missed**; 0 |
+| Node CPU for an edit, µs | 1,531 | 1,361 | 1,508 | |
+
+Every edit was acknowledged. The final check of the last bad day was stopped after 4.1 million documents, with no violation. That of the other three was stopped at its start. The two unavailable splits of 0.4.0 did not appear in these four runs.
+
+**The later build is worse in most rows, and these runs cannot say why.** Its nodes took 9 to 11% more CPU time for an edit, which may be the code or the hosts. Both of its days ran on one set of those, of which one had over 50% steal that the trial had not shown.
+That host had Taipei and Manila on the workday, and an archiver on the bad day. The bad days also differ by the paced repairs, which were reverted because they leave documents with two voters for longer.
+After 34873ddb, a tenant's wait for its share [stopped slowing background work](../bugs/feed-lags-behind-a-flood.md). No run at this size has that change.
+
+Where the time of the workday at 34873ddb went, with the limits and columns of [the first](#where-the-time-goes):
+
+| phase | limit | half of the hosts | 90% | last | nodes | clients | kernel and tunnels | steal | disk | idle | waiting for other hosts |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Start and `init` | 3 s | 21 s | 21 s | 22 s | 6% | 0% | 6% | 2% | 0% | 79% | 7% |
+| Load 20 million documents, 604 GB sent | 17 s | 248 s | 300 s | 362 s | 32% | 5% | 16% | 5% | 1% | 23% | 17% |
+| Open 747,000 sessions, from each host's own start | 4 s | 9 s | 14 s | 24 s | | | | | | | |
+| Warm up, run and drain, 415 GB sent | 320 s | 326 s | 327 s | 328 s | 25% | 14% | 13% | 7% | 2% | 38% | 0% |
+
+An ack's floor is 14 ms at p50 and 178 ms at p99. Of the time of the appends that took over 500 ms, 28% was in the network, 20% in the entry node's queue, 13% in a share's queue, 8% in routing, 8% in syncs, 6% in transfers and 5% without an answer.
+Most of the share's part was in the 10 s after a heal.
+
+| why the last ones were last | cause | kind |
+|---|---|---|
+| The one write of each workday that missed P5, and the acks of 10 to 30 s | [A backlog of uploads filled an archiver's downlink](../bugs/uploads-block-an-archivers-links.md#still-open). It was the same document both times, and 9 of the first workday's 10 false failovers were between the same sites | Waiting for others |
+| 265 of the second workday's false failovers | Los Angeles and San Jose were silent for up to a second at second 234. The first workday stalled in the same second, and its slowest ack then was of a document with hundreds of viewers there. A large paste to them is the likely cause. Whether it saturates the nodes or the hosts' tunnels was not traced | More work |
+| The next slowest writes after a heal, 3 to 4.7 s | One tenant writes 59,000 documents, mostly through Querétaro. A third of that is its share's queue | More work |
+| The bad day's, 5 to 8 s | Documents at the partition's border, whose edits have waited for a minute | A fault |
+| Acks of 0.5 s without a fault | Mostly Taipei, Manila and Hong Kong, around the host with 62% steal | A slower machine |
+| The last hosts of the load | They had 150,000 to 210,000 documents, which is below the mean, and about 10 to 38% steal | A slower machine |
+
+Each host's CPU use and steal at 34873ddb, as above:
+
+```text
+ 47/5 42/11  54/8  58/6  55/2  60/2  47/2 56/18  60/2 53/23  57/9 53/11 58/11 48/11  49/3  60/2
+52/17  48/5  50/3  57/6  45/1  57/8  49/8  47/2  50/4  55/6 40/10 54/10  66/3  53/4  59/4  51/7
+ 45/8 64/10  54/4  60/4 63/14  73/2  56/1 49/27  57/4  50/3 49/12  57/4  50/1  57/2  50/2 27/62
+ 39/7  39/7  61/2  61/2  33/5 33/13  52/2  48/5  35/5 35/15  57/1  67/3 56/20  48/3  47/2 56/11
+ 46/9  47/4  50/7  45/1 55/19  61/8  71/1  69/2  49/5  46/3  52/9  56/1  56/2  55/7  54/8  53/4
+ 50/1  53/4  68/1  69/6  71/1  52/7  59/8  53/5 64/10  54/2  65/3  57/3  61/6  60/3  55/4  64/2
+
+ 49/2  55/1  68/8 69/10  64/3  64/1  57/4 65/13  67/0  69/1  59/4  58/0 67/10  62/2  56/2  68/1
+ 59/4  53/4  61/2  63/9  70/3  69/1  52/4  59/6 59/14  63/5  48/4 55/19  70/4  61/2  69/3 50/33
+ 50/9  67/7  64/6  65/2  75/6  74/3 62/10  59/5  60/2 57/18  57/5  56/2  55/5  59/2  51/4  59/5
+ 38/4  40/5 60/10  64/1 39/12  35/4  59/7  61/2  56/4 56/14  54/2  54/7  58/4  54/5  54/2  60/6
+ 52/3  55/8  60/4 60/10  57/2  58/3  70/7  62/3  58/3  58/1  67/3  65/1  60/2 53/10  60/2  66/2
+ 62/3  57/3  72/3  77/3  70/5  64/3 62/11 56/13 57/14  57/7  71/2  64/5 61/20 36/53 59/13  61/1
+```
+
+### The busiest region beyond its load
+
+These are the 18 sites around Mexico City with 12.6% of the workday: 2.5 million documents, 94,000 connections and 52 nodes. Mexico City crashes at 30 s, and Monterrey is paused at 70 s. At 130 s one of Monterrey's two nodes, which
+has about 800,000 replicas, restarts with an empty disk. `closed_probes` is 40,000, and `--rate-scale` multiplies the edits but not the connections. The later runs had the hosts that the full size had rejected.
+
+| edits a second | build | hosts; steal, median and most | longest recovery, s | late writes | typists' failover p99, ms | ack p50 and p99, ms | repair p50 and p99, s | false failovers | most RSS, MB |
+|---|---|---|---|---|---|---|---|---|---|
+| 19,000 | 20075b2c, before the changes | 14; 5% and 14% | 32 | 6,971 | 3,344 | 35, 544 | 17, 141 | 225 | 2,295 |
+| 38,000 | 20075b2c | 16; 1% and 21% | 69 | 3,727 | 2,696 | 37, 334 | 20, 145 | 0 | 2,651 |
+| 38,000 | 4877d856 | 16; 13% and 32% | 4.4 | 0 | 976 | 39, 346 | 25, 71 | 180 | 2,256 |
+| 76,000 | 4877d856 | 18; 6% and 20% | 2.5 | 0 | 1,022 | 39, 245 | 31, 91 | 1 | 2,644 |
+| 151,000 | 34873ddb | 18; 5% and 18% | 15 | 5 | 4,144 | 102, 1,952 | 42, 159 | 42 | 2,912 |
+
+Every edit was acknowledged. The first two runs verified 2.2 and 2.5 million documents without a loss; the others were stopped before that. In each run, between 0.1 and 1% of the sampled repairs had not ended when the bench stopped asking.
+
+**It breaks at eight times the load,** by queueing and not by a collapse. Without a fault, acks took 80 ms at p50 and 2 to 3 s at p99, and the slow ones waited at one of Mexico City's nodes. Five writes missed P5 after the crash.
+That row lacks one host, whose load generator had all its acks but had not finished 157 s after the end. That was not traced.
+
+The first runs found [a voter's transfer behind moves](../bugs/voter-waits-behind-moves.md), and [a busy node that a status took for unreachable](../bugs/busy-node-counted-as-unreachable.md). Two things remain. A restarted node
+was not ready for 40 s, so the next fault made its documents fail over. And after the faults, ack p50 stayed at 40 ms instead of 25 for over two minutes, because a busy node moves only about 20 documents a second back to their editors.
+
 ## What stands in the way
 
+- **An archiver's downlink,** for P5 on the workday. [The options](../bugs/uploads-block-an-archivers-links.md#still-open) need the archiver to admit a few senders at a time.
+- **Distance,** for the ack p99: the floor's own is 178 ms, and the quiet seconds have [164 to 172](steady-tail.md#what-stands-in-the-way).
 - **The hosts.** Even with 5% steal at the median, the goal of 10 ms above the floor at p99 cannot be tested on them: the load generators alone lag by 15 ms at p99, and a sync takes 8 ms.
-- **The busiest nodes' CPU after a heal.** With two nodes for nearly every site, the few largest have ten times the median's work. No run has sized each site by its load.
+- **Uneven sites.** With two nodes for nearly every site, the few largest have ten times the median's work. Blaming their CPU for the late writes of 0.4.0 was a wrong guess: those waited in the tenant limiter.
 - **Home shards are uneven.** A shard's voters are the next five sites on the ring, all shards of a site fall into one node's range, and the voter nearest to a quorum is the owner. By the map's distances, Geneva then owns 31 of
   the 1,024, Thessaloniki 24 and Bishkek 22, where an even share is 1.6 for each node. Creations are thus limited to about 33 times what one node registers, whatever the number of nodes. Rotating the owner trades that against
   the latency of every creation: among the voters within 20 ms of the best, the maximum is 26 for 4 ms more; within 50 ms, 20 for 12 ms; among all, 9 for 39 ms. None is built. A busy owner now [hands shards over](home-shard-owners.md), which needs neither trade.
