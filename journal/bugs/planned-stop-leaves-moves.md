@@ -35,22 +35,24 @@ A group that loses its quorum during a move, because its voters exit before the 
 ## A stop after a removal
 
 A later independent test removed a lost node of seven, and stopped all others during the repair. With one of them absent, 32 of 44 documents without a replica on either node got `recovery_blocked`, and none if the stop came 20 s later. 0.4.0 has this too.
-A stop ends moves, but starts no repair, so home shards keep their lost voter. Rule 13 counted that voter and the absent one as two that do not confirm the stop.
+A stop ends moves, but starts no repair, so home shards keep their lost voter. Rule 13 counts that voter and the absent one as two that do not confirm the stop.
 
-A home shard now does without one removed voter too. Every way to recover reaches one of the two that confirm. The rule asked for two such witnesses, because one may have an old disk,
-but the removed voter and the copy of the stopped disk already exhaust the fault bound. A voter with an empty disk still counts as unconfirmed. Finishing the repairs of 1,024 shards during the stop was rejected without a build.
+**This is open.** Two changes of rule 13 fixed it, and were reverted before their release. The first let a home shard do without a removed voter besides the absent one. The second then accepted one confirming holder,
+because nodes exit in turn, and one of the last leaves its token with just two voters. Both assumed that the removed voter and the copy of the stopped disk exhaust the fault bound. That holds only until the shard is repaired.
 
-In `model/recovery`, the former rule is blocked one step after a removal. The new one holds when the removed voter has taken part in a move (1,131,576 states), when a move follows a resumption without it (2,233,082), and in 300,000 random walks.
-A search with the removal at any point of that move was abandoned at 30 million states, without a violation. The script then read 43 of 43 documents. The fix has no cost.
+An independent test found two owners with either rule, in 17 steps of `model/recovery` ("last boot: rejected"). It did not run them on real nodes.
 
-A further independent test still found 11 to 154 of 1,024 home shards blocked, in four of seven such stops. Nodes exit in turn, so one of the last leaves its token with just two voters. If the absent node was one of them,
-only one holder confirmed, and the shard needs all three of its remaining voters. The model had stopped all voters at once. Its liveness check now also stops them in turn, which blocked the former rule.
+1. E is removed, and A, B, C and D stop. A, B and D resume while C is down, and replace B and E.
+2. A and B return on their stopped disks, and resume with C. Those three see exactly a start of all nodes but D.
 
-By the same argument, one confirming holder now suffices beside a removed voter. That holds in the two searches above, and in four that start from a token with two holders (up to 363,311 states). With no holder required, the first of those finds two owners in 8 steps.
+A is the only current voter with an old disk, and the model's bound does not count E, which was removed before the move. The first rule fails if the nodes stop together, and the second also if they stop in turn in the order C, A, B, D.
+The earlier searches, of up to 2,233,082 states, replaced only E, so A and B could not both lose their disks. Their 300,000 random walks missed it too.
+
+Finishing the repairs of 1,024 shards during the stop was rejected without a build.
 
 ## Still open
 
-In some stops within a second of a removal, a few nodes exit at once, and the others still own groups at `stop_timeout`, as they do in 0.4.0. In one such run with the fixes above, 12 of 110 documents were then blocked.
+In some stops within a second of a removal, a few nodes exit at once, and the others still own groups at `stop_timeout`, as they do in 0.4.0. In one such run with the reverted rules, 12 of 110 documents were then blocked.
 Repairs that have just started probably lose their quorum, but no trace has confirmed that. `TestDocumentServesWithoutOneNodeIfVotersExitDuringAMoveOfItsHomeShard` builds that state directly, and is expected to fail.
 
 A home shard of three voters, as with three or four failure domains, waits for all of them. Two rules were tried in `model/recovery`.
@@ -65,4 +67,4 @@ The second would also need the guard of rule 15 for four voters, and a new place
 ## Test
 
 `TestStopOfAllNodesEndsTheMoveOfAHomeShard`, `TestStopOfAllNodesEndsTheMoveOfADocument`, `TestStopOfAllNodesAbandonsAMoveThatWaitsForTheHomeShard` and
-`TestStoppingVoterWaitsForTheEndOfAMoveOnlyIfAllVotersAreStopping`, and `TestDocumentServesWithoutOneNodeAfterAStopThatFollowsARemoval`. `TestDocumentServesAfterAStopOfFourFailureDomainsWithoutOneNode` is expected to fail.
+`TestStoppingVoterWaitsForTheEndOfAMoveOnlyIfAllVotersAreStopping`. `TestDocumentServesWithoutOneNodeAfterAStopThatFollowsARemoval` and `TestDocumentServesAfterAStopOfFourFailureDomainsWithoutOneNode` are expected to fail.

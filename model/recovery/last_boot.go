@@ -64,9 +64,9 @@ func (m *model) canResumeByLastBoot(s *state, asker int) bool {
 	current, applied := &n.survey, &s.entries[n.applied]
 	unconfirmed := applied.members &^ (current.confirmers &^ current.lost) &^ makeSingleton(asker)
 	maxUnconfirmedCount, minHolderCount := 1+m.extraUnconfirmedCount, 2
-	if m.isShard && unconfirmed&(s.listRemovedNodes()|n.knownRemovals) != 0 && !m.needsRemovedVoter {
+	if m.isShard && unconfirmed&(s.listRemovedNodes()|n.knownRemovals) != 0 && m.omitsRemovedVoter {
 		maxUnconfirmedCount++
-		if !m.needsTwoHoldersAfterRemoval {
+		if m.acceptsOneHolderAfterRemoval {
 			minHolderCount--
 		}
 	}
@@ -81,7 +81,7 @@ func (m *model) canResumeByLastBoot(s *state, asker int) bool {
 		m.learnRecord(s, asker, s.homeRecord, true)
 		return n.replicaID != noEntry && current.newest == n.applied && m.registerStop(s, asker)
 	}
-	// Each way to recover must have been seen by two of the confirmers, because one may have an old disk too. A removed voter exhausts that bound.
+	// Each way to recover must have been seen by two of the confirmers, because one may have an old disk too.
 	holders := s.listTokenHolders(asker)
 	hasUnseenToken := applied.hasQuorum(holders|makeSingleton(asker)) && (holders&^unconfirmed).countNodes() < minHolderCount
 	hasPendingMove := s.getConfiguration(n.last) != n.applied
@@ -93,12 +93,10 @@ func (m *model) canResumeByLastBoot(s *state, asker int) bool {
 }
 
 // isBlockedAfterFullStop reports whether the group stays unavailable if all its voters, which are up to date, stop cleanly and one stays down.
-// One more voter of a home shard may have been removed.
 func (m *model) isBlockedAfterFullStop(s *state, voters nodeSet) bool {
 	if m.bootLimit == 0 || s.getCurrentConfiguration().kind != kindSettled || m.isShard && voters.countNodes() < 5 {
 		return false
 	}
-	voters &^= s.listRemovedNodes()
 	for voter := range voters.iterateNodes {
 		if s.nodes[voter].applied != s.getConfiguration(s.committed) {
 			return false
@@ -140,10 +138,9 @@ func listLastBootExperiments() (experiments []experiment) {
 	}
 	const documentScope, shardScope = "ABC boots=2 stops=1 rollbacks=2 edits=1 no-crashes", "ABCDE shard boots=2 stops=5 rollbacks=2 edits=1 no-crashes"
 	const shardMoveScope = "ABCDE>ABCDF shard boots=2 stops=1 rollbacks=2 no-crashes narrow"
-	const removalMoveScope = shardMoveScope + " removals=1"
 	tokenStop := []string{"A stops cleanly, leaves its token with BE and"}
 	fullStopPrefix := append(stopAll("ABCDE"),
-		"A resumes by its last boot with answers from BCE", "B resumes by its last boot with answers from ACE", "E resumes by its last boot with answers from ABC")
+		"A resumes by its last boot with answers from BCE$", "B resumes by its last boot with answers from ACE$", "E resumes by its last boot with answers from ABC$")
 	shardMove := []string{"B commits #2.* on ABE$", "B commits #3.* on ABE$", "B commits #4.* on ABEF$", "FAULT: A restarts from a copy"}
 	addSearch("ablation, no registration", documentScope, obsoleteOwner, nil, func(r *rules) { r.omitsStopRegistration = true })
 	addSearch("ablation, a token needs no registration", documentScope, obsoleteOwner, nil, func(r *rules) { r.tokenOmitsRegistration = true })
@@ -152,9 +149,19 @@ func listLastBootExperiments() (experiments []experiment) {
 	addSearch("ablation, a home shard of three", documentScope+" shard", obsoleteOwner, nil, func(r *rules) { r.resumesSmallShards = true })
 	addSearch("ablation, two voters of a home shard missing", "ABCDE shard boots=2 stops=1 rollbacks=1 edits=1 no-crashes", obsoleteOwner, stopAll("A"), func(r *rules) { r.extraUnconfirmedCount = 1 })
 	addSearch("ablation, a token that one confirmer holds", shardMoveScope, obsoleteOwner, tokenStop, func(r *rules) { r.ignoresUnseenToken = true })
-	addSearch("ablation, a removed voter counts as the absent one", "ABCDE shard boots=2 removals=1 no-crashes", blockedAfterFullStop, nil, func(r *rules) { r.needsRemovedVoter = true })
-	addSearch("ablation, two holders after a removal", "ABCDE shard boots=2 removals=1 no-crashes", blockedAfterFullStop, nil, func(r *rules) { r.needsTwoHoldersAfterRemoval = true })
-	addSearch("a removed voter and an absent one", "ABCDE shard boots=2 removals=1 no-crashes", "", nil, keepRules)
+	// A, B and D resume without C, and replace B and the removed E. A and B then return on their stopped disks.
+	const replacementScope = "ABCDE>ACDFG shard guarded boots=2 stops=4 removals=1 rollbacks=2 no-crashes narrow"
+	removal := []string{"FAULT: E is destroyed"}
+	stopInTurn := []string{"C stops.* with ABD and", "A stops.* with BD and", "B stops.* with D and", "D stops.* with  and"}
+	replacement := []string{
+		"A resumes by its last boot with answers from BDE$", "B resumes by its last boot with answers from ADE$", "D resumes by its last boot with answers from ABE$",
+		"D commits #2.* on ABD$", "D commits #3.* on ABD$", "D commits #4.* on ABDFG$", "D commits #5.* on ADFG$",
+		"FAULT: A restarts from a copy", "FAULT: B restarts from a copy",
+	}
+	addSearch("rejected: a removed voter and an absent one", replacementScope, obsoleteOwner, slices.Concat(removal, stopAll("ABCD"), replacement),
+		func(r *rules) { r.omitsRemovedVoter = true })
+	addSearch("rejected: one holder beside a removed voter", replacementScope, obsoleteOwner, slices.Concat(removal, stopInTurn, replacement),
+		func(r *rules) { r.omitsRemovedVoter, r.acceptsOneHolderAfterRemoval = true, true })
 	addSearch("a document", documentScope, "", nil, keepRules)
 	addSearch("a document after a full stop", "ABC boots=2 stops=3 rollbacks=2 wipes edits=1", "", stopAll("ABC"), keepRules)
 	for _, larger := range []struct {
@@ -170,15 +177,7 @@ func listLastBootExperiments() (experiments []experiment) {
 		{shardScope, stopAll("ABCDE")},
 		{"ABCDE shard boots=2 stops=4 removals=1 rollbacks=2 edits=1 no-crashes", append([]string{"FAULT: E is destroyed"}, stopAll("ABCD")...)},
 		{"ABCDE shard boots=2 stops=1 removals=1 removed-runs rollbacks=1 edits=1 no-crashes", stopAll("A")},
-		// The removed voter has taken part in a move, or the move has followed a resumption without it.
-		{"ABCDE>ABCDF shard boots=2 stops=5 removals=1 rollbacks=2 no-crashes narrow", slices.Concat(fullStopPrefix, shardMove[:3], []string{"FAULT: E is destroyed"})},
-		{"ABCDE>ABCDF shard boots=2 stops=4 removals=1 rollbacks=2 no-crashes narrow", slices.Concat([]string{"FAULT: E is destroyed"}, stopAll("ABCD"), []string{
-			"A resumes by its last boot with answers from BD", "B resumes by its last boot with answers from AD", "D resumes by its last boot with answers from AB",
-		})},
-		// A boot has used a token whose holders are B and either the removed voter or the absent one.
-		{removalMoveScope, slices.Concat(tokenStop, []string{"A resumes by its token with answers from BE$"}, shardMove[:3], []string{"FAULT: E is destroyed"})},
-		{removalMoveScope, slices.Concat(tokenStop, []string{"A resumes by its token with answers from BE$"}, shardMove[:3], []string{"FAULT: D is destroyed"})},
-		{removalMoveScope, slices.Concat([]string{"FAULT: D is destroyed"}, tokenStop)},
+		{"ABCDE>ABCDF shard boots=2 stops=5 removals=1 rollbacks=2 no-crashes narrow", slices.Concat(fullStopPrefix, shardMove[:3], removal)},
 		{"ABCDE shard boots=2 stops=1 removals=1 removed-runs rollbacks=2 edits=1 no-crashes", tokenStop},
 		{shardMoveScope, slices.Concat(tokenStop, []string{"A resumes by its token with answers from BE$"}, shardMove)},
 		{"ABCDE>ABCDF shard boots=2 stops=5 rollbacks=2 no-crashes narrow", slices.Concat(fullStopPrefix, shardMove)},

@@ -83,7 +83,7 @@ func (m *model) checkLiveness(s *state) violation {
 			upToDate |= makeSingleton(member)
 		}
 	}
-	if (upToDate == current.members || m.isShard && upToDate|s.listRemovedNodes()&voters == current.members) && m.isBlockedAfterFullStop(s, voters) {
+	if upToDate == current.members && m.isBlockedAfterFullStop(s, voters) {
 		return blockedAfterFullStop
 	}
 	if upToDate == current.members && m.isBlockedAfterPowerFailure(s, voters) {

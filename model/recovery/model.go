@@ -35,7 +35,7 @@ type rules struct {
 
 	// Each of these breaks one clause of rule 17, which applies in a scope that numbers the boots.
 	omitsStopRegistration, tokenOmitsRegistration, omitsBootConfirmation, resumesSmallShards, ignoresUnseenToken bool
-	trustsIntactNonHolders, needsRemovedVoter, needsTwoHoldersAfterRemoval                                       bool
+	trustsIntactNonHolders, omitsRemovedVoter, acceptsOneHolderAfterRemoval                                      bool
 	extraUnconfirmedCount                                                                                        int
 
 	// Each of these breaks one clause of rules 19 to 21, which apply to a guarded shard.

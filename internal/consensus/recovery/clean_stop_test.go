@@ -103,12 +103,12 @@ func TestTokenNeedsTheHomeShardIfAnIntactMemberIsNoHolder(t *testing.T) {
 }
 
 // Node A has stopped in boot 7. Each other node confirms that (c), has seen a later boot (b), is lost (l), has logged a
-// configuration (p), is removed (r) or is silent (-).
+// configuration (p) or is silent (-).
 func TestLastBootVerdict(t *testing.T) {
 	document, shard := location.DocumentKey("notes"), location.ShardKey(0)
 	reports := map[byte]*wire.Report{
 		'c': {AskerPreviousBootId: 7}, 'b': {AskerPreviousBootId: 8}, 'p': {AskerPreviousBootId: 7, Pending: []*wire.Configuration{{}}},
-		'l': {AskerPreviousBootId: 7, Status: wire.ReplicaStatus_REPLICA_STATUS_LOST}, 'r': {Status: wire.ReplicaStatus_REPLICA_STATUS_LOST},
+		'l': {AskerPreviousBootId: 7, Status: wire.ReplicaStatus_REPLICA_STATUS_LOST},
 	}
 	for _, c := range []struct {
 		key, answers, holders string
@@ -119,8 +119,8 @@ func TestLastBootVerdict(t *testing.T) {
 		{document, "cc--", "", resumeRefused}, {document, "-", "", resumeRefused},
 		{shard, "ccc-", "", resumeAllowed}, {shard, "ccc-", "E", resumeAllowed}, {shard, "ccc-", "BCE", resumeAllowed},
 		{shard, "ccc-", "BE", resumeRefused}, {shard, "ccb-", "", resumeRefused}, {shard, "c-", "", resumeRefused},
-		{shard, "ccr-", "", resumeAllowed}, {shard, "ccr-", "BCE", resumeAllowed}, {shard, "ccr-", "BE", resumeAllowed}, {shard, "ccr-", "DE", resumeRefused},
-		{shard, "ccl-", "", resumeRefused}, {shard, "crr-", "", resumeRefused}, {shard, "cbr-", "", resumeRefused}, {document, "ccr-", "", resumeRefused},
+		// A removed voter is lost, and one of only two confirmers may have an old disk.
+		{shard, "ccl-", "", resumeRefused}, {shard, "ccl-", "BCE", resumeRefused}, {shard, "ccl-", "BE", resumeRefused}, {shard, "cccl", "BE", resumeRefused},
 	} {
 		configuration := newConfiguration("ABCDE"[:1+len(c.answers)])
 		var answers round
@@ -129,7 +129,6 @@ func TestLastBootVerdict(t *testing.T) {
 		}
 		stop := lastStop{record: &wire.CleanStop{BootId: 7, StartCount: 1, Holders: strings.Split(c.holders, "")}}
 		state := &wire.ReplicaState{ReplicaId: 1, Record: &wire.Record{Configuration: configuration}}
-		isRemoved := func(node *wire.Node) bool { return c.answers[node.Name[0]-'B'] == 'r' }
-		require.Equal(t, c.expected, stop.evaluateLastBoot(c.key, state, answers, isRemoved), "%+v", c)
+		require.Equal(t, c.expected, stop.evaluateLastBoot(c.key, state, answers), "%+v", c)
 	}
 }

@@ -17,10 +17,9 @@ const minShardVoterCount = 5
 func (l *lastStop) mayResumeByLastBoot() bool { return l.record.GetStartCount() > 0 }
 
 // evaluateLastBoot is rule 13 for the replica with state, whose stored configuration is the newest one.
-func (l *lastStop) evaluateLastBoot(key string, state *wire.ReplicaState, answers round, isRemoved func(*wire.Node) bool) resumeVerdict {
+func (l *lastStop) evaluateLastBoot(key string, state *wire.ReplicaState, answers round) resumeVerdict {
 	configuration := state.Record.Configuration
 	var unconfirmedCount, confirmingHolderCount int
-	maxUnconfirmedCount, minHolderCount := 1, 2
 	for _, member := range configuration.Members {
 		report := answers.findReport(member.ReplicaId)
 		switch {
@@ -29,22 +28,18 @@ func (l *lastStop) evaluateLastBoot(key string, state *wire.ReplicaState, answer
 		case member.ReplicaId == state.ReplicaId:
 		case report.GetStatus() != wire.ReplicaStatus_REPLICA_STATUS_PRESENT || report.GetAskerPreviousBootId() != l.record.BootId:
 			unconfirmedCount++
-			// A removed voter exhausts the fault bound, so one confirmer that has seen a later boot suffices.
-			if location.IsShardKey(key) && isRemoved(member.Node) {
-				maxUnconfirmedCount, minHolderCount = 2, 1
-			}
 		case l.isHolder(member):
 			confirmingHolderCount++
 		}
 	}
 	hasUsableToken := location.HasQuorum(configuration, func(voter *wire.Member) bool { return voter.ReplicaId == state.ReplicaId || l.isHolder(voter) })
 	switch {
-	case unconfirmedCount > maxUnconfirmedCount || location.IsMoving(configuration) || configuration.Deleted || len(configuration.Members) < location.MinVoterCount:
+	case unconfirmedCount > 1 || location.IsMoving(configuration) || configuration.Deleted || len(configuration.Members) < location.MinVoterCount:
 		return resumeRefused
 	case !location.IsShardKey(key):
 		return resumeNeedsHomeShard
 	// A home shard has no other group at which to register, and two of its former voters may have old disks.
-	case len(configuration.Members) < minShardVoterCount || hasUsableToken && confirmingHolderCount < minHolderCount:
+	case len(configuration.Members) < minShardVoterCount || hasUsableToken && confirmingHolderCount < 2:
 		return resumeRefused
 	default:
 		return resumeAllowed
@@ -59,7 +54,7 @@ func (s *survey) evaluateLastBoot(required round) resumeVerdict {
 	if _, pending := s.engine.InspectLog(s.key, s.state); len(pending) > 0 || location.IsShardKey(s.key) && s.isShardSuperseded(s.collectReported()) {
 		return resumeRefused
 	}
-	return s.lastStop.evaluateLastBoot(s.key, s.state, s.round, s.membership.IsLost)
+	return s.lastStop.evaluateLastBoot(s.key, s.state, s.round)
 }
 
 func (s *survey) collectReported() round {

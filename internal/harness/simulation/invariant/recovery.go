@@ -56,12 +56,7 @@ func (b *bootHistory) checkReporters(key string, replica *replicaHistory) {
 	unconfirmed := slices.DeleteFunc(slices.Clone(stored.Members), func(member *wire.Member) bool {
 		return member.Node.Name == b.env.Self.Name || slices.Contains(replica.confirmers, member.Node.Name)
 	})
-	maxUnconfirmedCount := 1
-	isRemoved := func(member *wire.Member) bool { return b.monitor.nodes[member.Node.Name].isDeclaredLost }
-	if location.IsShardKey(key) && len(stored.Members) == 5 && slices.ContainsFunc(unconfirmed, isRemoved) {
-		maxUnconfirmedCount++
-	}
-	isConfirmed := len(unconfirmed) <= maxUnconfirmedCount && len(stored.Members) >= location.MinVoterCount
+	isConfirmed := len(unconfirmed) <= 1 && len(stored.Members) >= location.MinVoterCount
 	// A replica that resumes is exactly as it was at its stop, when it may have been lagging.
 	if (hasToken || isConfirmed) && b.hasKeptPromises(key, replica) {
 		replica.committed = raft.Position{}
