@@ -8,6 +8,7 @@ import { createBrowserContext, launchBrowser } from "../../../web/testing/browse
 import { DevCluster, repositoryDirectory, runCommand } from "../../../web/testing/cluster.ts";
 import { findFreeAddresses } from "../../../web/testing/nginx.ts";
 import { waitUntil } from "../../../web/testing/wait.ts";
+import { packLibrary } from "./pack.ts";
 
 /** Follows the guide, and returns the URL of its backend. */
 async function startApplication(cluster: DevCluster): Promise<string> {
@@ -15,14 +16,7 @@ async function startApplication(cluster: DevCluster): Promise<string> {
     join(cluster.directory, name),
   ) as [string, string];
   await Promise.all([mkdir(packageDirectory), mkdir(cwd)]);
-  const packArguments = [
-    "pack",
-    "--workspace",
-    "sdk/typescript",
-    "--pack-destination",
-    packageDirectory,
-  ];
-  await runCommand("npm", packArguments, { cwd: repositoryDirectory });
+  await packLibrary(packageDirectory);
   await writeFile(join(cwd, "package.json"), "{}");
   await symlink(join(cluster.directory, "cluster"), join(cwd, ".bivane-dev"));
   const url = `http://${(await findFreeAddresses(1))[0]}`;

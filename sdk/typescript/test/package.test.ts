@@ -6,6 +6,7 @@ import { createBrowserContext, launchBrowser, serveBundle } from "../../../web/t
 import { repositoryDirectory, runCommand } from "../../../web/testing/cluster.ts";
 import { requireTokens } from "../../../web/testing/token-server.ts";
 import { useCluster } from "./fixtures.ts";
+import { packLibrary } from "./pack.ts";
 
 const modulesDirectory = join(repositoryDirectory, "node_modules");
 const getCluster = useCluster();
@@ -23,11 +24,7 @@ beforeAll(async () => {
   const packageDirectory = join(cluster.directory, "fabric");
   projectDirectory = join(cluster.directory, "project");
   await Promise.all([mkdir(packageDirectory), mkdir(projectDirectory)]);
-  await runCommand(
-    "npm",
-    ["pack", "--workspace", "sdk/typescript", "--pack-destination", packageDirectory],
-    { cwd: repositoryDirectory },
-  );
+  await packLibrary(packageDirectory);
   await writeFile(join(projectDirectory, "package.json"), '{ "type": "module" }');
 
   const readBlocks = async (page) => {
