@@ -581,6 +581,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test. 
 - [A provider was synced before it had read its store](bugs/sync-precedes-stored-edits.md)
 - [A synced y-websocket client stayed behind](bugs/synced-client-stays-behind.md)
 - [A terminal error of getToken was ignored at a refresh](bugs/terminal-token-error-ignored.md)
+- [Two tests packed the library at the same time](bugs/tests-pack-the-library-together.md)
 - [After a third revival, a returned newer document erased a serving older one](bugs/third-revival-erases-serving-document.md)
 - [`remove --lost` removed a running node whose certificate was rejected](bugs/tls-rejected-node-removed-as-lost.md)
 - [A resumed Go session ends with `already_applied`](bugs/token-error-ends-resumed-session.md)

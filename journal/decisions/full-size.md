@@ -220,9 +220,9 @@ Each column is one run. 0.4.0 was not run again at this size, so the gains inclu
 | False failovers; unavailable splits | 0; 2 | 27; 0 | 19; 0 | 0, **missed**; 0 |
 | Node CPU for an edit, µs | 1,531 | 1,361 | 1,508 | |
 
-Every edit was acknowledged. The final check of the last bad day was stopped after 4.1 million documents, with no violation. That of the other three was stopped at its start. The two unavailable splits of 0.4.0 did not appear in these four runs.
+Every edit was acknowledged. The final check of the last bad day was stopped after 4.1 million documents, with no violation. That of the other three was stopped at its start. The two unavailable splits of 0.4.0 did not appear in these four runs, but [no cause was found](recovery-scenarios.md#the-unavailable-splits).
 
-**The later build is worse in most rows, and these runs cannot say why.** Its nodes took 9 to 11% more CPU time for an edit, which may be the code or the hosts. Both of its days ran on one set of those, of which one had over 50% steal that the trial had not shown.
+**The later build is worse in most rows, and these runs cannot say why.** Its nodes took 9 to 11% more CPU time for an edit, which may be the code or the hosts; on one machine that time [equals 0.4.0's](recovery-scenarios.md#results). Both of its days ran on one set of those, of which one had over 50% steal that the trial had not shown.
 That host had Taipei and Manila on the workday, and an archiver on the bad day. The bad days also differ by the paced repairs, which were reverted because they leave documents with two voters for longer.
 After 34873ddb, a tenant's wait for its share [stopped slowing background work](../bugs/feed-lags-behind-a-flood.md). No run at this size has that change.
 
