@@ -224,8 +224,8 @@ func TestBacklogOfUploadsDelaysNoEditAtAnArchiver(t *testing.T) {
 		for index := range 16 {
 			if !slices.Contains(archiverSiteIndexes, site) {
 				request := newAppendRequest(newAppend(1, strings.Repeat("a", 300_000)))
-				gateway := c.getSiteNodes(site)[0]
-				gateway.Do(func() { getFabric(gateway).Service().Submit(fmt.Sprint(site, "/", index), request, func(*wire.Response) {}) })
+				gateway, id := c.getSiteNodes(site)[0], fmt.Sprint(site, "/", index)
+				gateway.Do(func() { getFabric(gateway).Service().Submit(id, request, func(*wire.Response) {}) })
 			}
 		}
 	}
